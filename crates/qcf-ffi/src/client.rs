@@ -4,14 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_client::{Network, NetworkFile, Profile, ProfileSecret, SecretChange};
 use qcf_protocol::endpoint::is_endpoint;
-use tokio::{
-    sync::{Mutex, OwnedMutexGuard},
-    task::block_in_place,
-};
+use tokio::{sync::Mutex, task::block_in_place};
 use zeroize::Zeroizing;
 
 use crate::{
     error::{QcfError, Result},
+    secret_undo::{PendingSecret, SecretUndo},
     tasks::{Tasks, run_blocking, run_task},
 };
 
@@ -25,12 +23,7 @@ pub struct Client {
     tasks: Tasks,
     /// Held until a change of secret is kept or undone, so that no undo overwrites a later change.
     secret_lock: Arc<Mutex<()>>,
-}
-
-/// A change of secret whose result the app has not taken. A drop undoes it, and then releases the lock.
-struct PendingSecret {
-    change: SecretChange,
-    _lock: OwnedMutexGuard<()>,
+    secret_undo: Arc<SecretUndo>,
 }
 
 /// The arguments of `Client.open`.
@@ -65,7 +58,12 @@ impl Client {
     #[uniffi::constructor]
     pub async fn open(config: ClientConfig) -> Result<Arc<Self>> {
         let inner = run_blocking(|| open_client(config)).await?;
-        Ok(Arc::new(Self { inner, tasks: Tasks::default(), secret_lock: Arc::default() }))
+        Ok(Arc::new(Self {
+            inner,
+            tasks: Tasks::default(),
+            secret_lock: Arc::default(),
+            secret_undo: Arc::default(),
+        }))
     }
 
     /// Ends every pending call of this client that uses the network with `Cancelled`. The others
@@ -91,20 +89,32 @@ impl Client {
     }
 
     /// Encrypts the profile under a key of 32 random bytes, in place of any passphrase or key.
-    /// Cancelling its task or coroutine keeps the old one.
+    /// Cancelling its task or coroutine keeps the old one: see `wait_for_secret_undo`.
     pub async fn set_profile_key(&self, profile_key: Vec<u8>) -> Result<()> {
         let key = Zeroizing::new(profile_key);
         self.change_secret(move |profile| Ok(profile.change_secret(Some(parse_key(&key)?))?)).await
     }
 
     /// Sets, changes or removes the passphrase, and encrypts the profile under a new key.
-    /// Cancelling its task or coroutine keeps the old one.
+    /// Cancelling its task or coroutine keeps the old one: see `wait_for_secret_undo`.
     pub async fn set_passphrase(&self, passphrase: Option<String>) -> Result<()> {
         let passphrase = Zeroizing::new(passphrase);
         let change = self.change_secret(move |profile| {
             Ok(profile.change_secret(passphrase.as_deref().map(ProfileSecret::Passphrase))?)
         });
         change.await
+    }
+
+    /// Returns once every cancelled change of secret has been undone. Keep both secrets until then.
+    /// If the disk has refused an undo, this and every other call on the profile repeat it first, and
+    /// fail with `Storage` while only the new secret opens the profile.
+    pub async fn wait_for_secret_undo(&self) -> Result<()> {
+        let (lock, undo) = (self.secret_lock.clone(), self.secret_undo.clone());
+        let wait = run_task(async move {
+            let _lock = lock.lock().await;
+            undo.finish()
+        });
+        wait.await?
     }
 }
 
@@ -114,15 +124,28 @@ impl Client {
         call: impl FnOnce(qcf_client::Client) -> F,
     ) -> Result<T> {
         // Unboxed, each wrapper would copy the future on the app's stack, which can be 512 kB.
-        self.tasks.run(Box::pin(call(self.inner.clone()))).await
+        let call = Box::pin(call(self.inner.clone()));
+        self.tasks.run(run_after_undo(self.secret_undo.clone(), call)).await
+    }
+
+    /// Like [`Self::run`], for a call that uses no network, which `cancel_pending_calls` leaves alone.
+    pub(crate) async fn run_local<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
+        &self,
+        call: impl FnOnce(qcf_client::Client) -> F,
+    ) -> Result<T> {
+        run_task(run_after_undo(self.secret_undo.clone(), Box::pin(call(self.inner.clone()))))
+            .await?
     }
 
     pub(crate) async fn run_offline<T: Send + 'static>(
         &self,
         call: impl FnOnce(&Profile) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let profile = self.inner.get_profile().clone();
-        run_blocking(move || call(&profile)).await
+        let (profile, undo) = (self.inner.get_profile().clone(), self.secret_undo.clone());
+        run_blocking(move || undo.finish().and_then(|()| call(&profile))).await
     }
 
     pub(crate) fn get_network(&self) -> Arc<Network> {
@@ -135,9 +158,14 @@ impl Client {
         call: impl FnOnce(&Profile) -> Result<SecretChange> + Send + 'static,
     ) -> Result<()> {
         let (profile, lock) = (self.inner.get_profile().clone(), self.secret_lock.clone());
+        let undo = self.secret_undo.clone();
         let pending = run_task(async move {
-            let _lock = lock.lock_owned().await;
-            block_in_place(|| call(&profile)).map(|change| PendingSecret { change, _lock })
+            let lock = lock.lock_owned().await;
+            block_in_place(|| {
+                undo.finish()?;
+                profile.check_undo_space()?;
+                call(&profile).map(|change| PendingSecret::new(change, undo, lock))
+            })
         });
         let pending = pending.await??;
         uniffi::set_completion_hook(|| pending.keep());
@@ -145,10 +173,13 @@ impl Client {
     }
 }
 
-impl PendingSecret {
-    fn keep(self) {
-        self.change.keep();
-    }
+/// The first poll reaches `call`, unless the undo fails.
+async fn run_after_undo<T>(
+    undo: Arc<SecretUndo>,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    undo.finish()?;
+    call.await
 }
 
 fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {

@@ -3,12 +3,7 @@
 use qcf_client::{Address, Codename, Error, Freshness, InputError, Profile};
 use zeroize::Zeroizing;
 
-use crate::{
-    client::Client,
-    convert::encode_ids,
-    error::Result,
-    tasks::{run_blocking, run_task},
-};
+use crate::{client::Client, convert::encode_ids, error::Result, tasks::run_blocking};
 
 /// The result of `restore_requests`.
 #[derive(uniffi::Record)]
@@ -29,8 +24,10 @@ impl Client {
     /// Returns the profile's ten words, and creates them at the first call. Uses no network. Later
     /// anonymous requests are backed up as they are sent; call `back_up_requests` for the others.
     pub async fn get_codename(&self) -> Result<String> {
-        let client = self.inner.clone();
-        run_task(async move { Ok(client.get_codename().await?.to_words().to_string()) }).await?
+        self.run_local(
+            |client| async move { Ok(client.get_codename().await?.to_words().to_string()) },
+        )
+        .await
     }
 
     /// Sends the missing backups and finishes the uploads of their requests, which takes as long as a send.

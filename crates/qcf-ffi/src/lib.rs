@@ -14,6 +14,7 @@ mod fetch;
 mod message;
 mod receipt;
 mod register;
+mod secret_undo;
 mod send;
 mod tasks;
 mod thread;

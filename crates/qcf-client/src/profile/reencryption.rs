@@ -1,14 +1,20 @@
 //! Moves every row of a profile under a new key.
 
+use std::io;
+
 use rusqlite::params;
 
 use super::{
     Profile, ProfileError, ProfileSecret, StorageResult, Transaction,
+    blocks::BLOCK_SIZE,
     cipher::Cipher,
     database::{Cache, describe_damage},
     manifest::{Manifest, RowIndex},
     vault::{VaultRow, is_vault_table},
 };
+
+/// Covers the 20 blocks that every encrypted profile has in its vaults, with slack.
+const MAX_PADDING_SIZE: u64 = 32 * BLOCK_SIZE as u64;
 
 /// Restores the previous passphrase or key if it is dropped before [`Self::keep`], which blocks on
 /// the disk. A caller who never learns of the change would otherwise be locked out.
@@ -29,20 +35,44 @@ impl Profile {
         let previous_cipher = self.use_database(|database| database.replace_cipher(cipher))?;
         Ok(SecretChange { profile: self.clone(), previous_cipher: Some(previous_cipher) })
     }
+
+    /// Fails unless the disk has space for a change of secret and for its undo, whose journal is as
+    /// large as the changed file.
+    pub fn check_undo_space(&self) -> Result<(), ProfileError> {
+        self.read(|transaction| {
+            let query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+            let file_size =
+                transaction.inner.query_row(query, [], |row| row.get::<_, i64>(0))? as u64;
+            let required_size = 2 * (file_size + file_size / 8 + MAX_PADDING_SIZE);
+            if transaction.get_max_file_size()? < required_size {
+                let free_kb = (required_size - file_size).div_ceil(1000);
+                let text = format!("a change of secret needs {free_kb} kB of free disk space");
+                return Err(io::Error::new(io::ErrorKind::StorageFull, text).into());
+            }
+            Ok(())
+        })
+    }
 }
 
 impl SecretChange {
     pub fn keep(mut self) {
         self.previous_cipher = None;
     }
+
+    /// Restores the previous secret. After an error, the new one stands and the call can be repeated.
+    pub fn undo(&mut self) -> Result<(), ProfileError> {
+        if let Some(cipher) = &self.previous_cipher {
+            self.profile.use_database(|database| database.replace_cipher(cipher.clone()))?;
+        }
+        self.previous_cipher = None;
+        Ok(())
+    }
 }
 
 impl Drop for SecretChange {
     fn drop(&mut self) {
-        if let Some(cipher) = self.previous_cipher.take() {
-            // No caller is left to get the error.
-            let _ = self.profile.database.lock().replace_cipher(cipher);
-        }
+        // A caller that needs the error calls `undo` itself.
+        let _ = self.undo();
     }
 }
 

@@ -354,3 +354,31 @@ fn key_unlocks_a_profile_in_place_of_a_passphrase() {
     let profile = open_profile(Some(ProfileSecret::Key(&[1; 32]))).unwrap();
     assert_eq!(profile.read(|transaction| transaction.list::<Row>()).unwrap(), expected_rows);
 }
+
+#[test]
+fn space_check_of_a_secret_change_covers_the_journal_of_its_undo() {
+    for (passphrase, row_count) in [(None, 1), (None, 5000), (Some("first"), 1)] {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = create_profile(directory.path(), passphrase, row_count);
+        let get_size = || fs::metadata(directory.path().join(database::FILE_NAME)).unwrap().len();
+        let mut change = profile.change_secret(Some(ProfileSecret::Key(&[1; 32]))).unwrap();
+        let required_size = 2 * get_size();
+        change.undo().unwrap();
+        profile.limit_file_size(required_size);
+        assert!(profile.check_undo_space().unwrap_err().is_io_error());
+        profile.limit_file_size(2 * required_size + (1 << 20));
+        profile.check_undo_space().unwrap();
+    }
+}
+
+#[test]
+fn listings_of_two_profiles_in_memory_do_not_share_a_lock() {
+    let profiles = [(); 2].map(|()| Profile::open_temporary().unwrap());
+    let claim = |profile: &Profile| {
+        let listing = Listing::new(profile);
+        profile.write(|transaction| transaction.claim_messages(&listing)).map(|_| listing)
+    };
+    let _listings = Vec::from_iter(std::iter::from_fn(|| claim(&profiles[0]).ok()).take(256));
+    assert!(claim(&profiles[0]).is_err());
+    assert!(claim(&profiles[1]).is_ok());
+}

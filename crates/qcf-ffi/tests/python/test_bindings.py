@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import socket
 import subprocess
@@ -273,6 +274,37 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await self.cancel_at_last_await(client.set_passphrase("second"))
         await self.cancel_at_last_await(client.set_profile_key(bytes(32)))
         await self.open_client("encrypted", passphrase="first")
+
+    async def test_failed_undo_of_a_secret_change_is_reported_and_repeated(
+        self,
+    ) -> None:
+        client = await self.open_client("encrypted", passphrase="first")
+        journal_path = self.directory / "encrypted" / "profile.db-journal"
+        for call in (
+            client.wait_for_secret_undo,
+            client.list_drafts,
+            client.resolve_outbox,
+            client.get_codename,
+            lambda: client.set_passphrase("first"),
+        ):
+            async with self.suspend_at_last_await(client.set_passphrase("second")):
+                # SQLite cannot create its journal, so every write fails.
+                journal_path.mkdir()
+            with self.assertRaisesRegex(qcf.QcfError.Storage, "has not been undone"):
+                await call()
+            journal_path.rmdir()
+            await call()
+            await self.open_client("encrypted", passphrase="first")
+
+    async def test_closing_a_client_does_not_repeat_a_failed_undo(self) -> None:
+        client = await self.open_client("encrypted", passphrase="first")
+        journal_path = self.directory / "encrypted" / "profile.db-journal"
+        async with self.suspend_at_last_await(client.set_passphrase("second")):
+            journal_path.mkdir()
+        journal_path.rmdir()
+        del client
+        gc.collect()
+        await self.open_client("encrypted", passphrase="second")
 
     async def test_cancelled_secret_change_does_not_undo_a_later_one(self) -> None:
         client = await self.open_client("encrypted", passphrase="first")
