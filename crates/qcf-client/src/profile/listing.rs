@@ -11,6 +11,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::Digest;
 
 use super::{
@@ -163,8 +164,11 @@ impl Transaction<'_> {
         Err(ProfileErrorKind::Locked)
     }
 
-    /// Profiles in memory have one directory, so the id depends on the profile's key.
+    /// The id must outlast a change of key. Profiles in memory have one directory, so the address of
+    /// the connection tells them apart; it is fixed while a [`Listing`] holds the profile.
     fn get_lock_id(&self, mark: ReportMark) -> Digest {
-        Digest(self.cipher.derive_index("listing", &[mark.0]))
+        let is_in_memory = self.get_directory().as_os_str().is_empty();
+        let address = is_in_memory.then(|| std::ptr::from_ref(self.inner).addr() as u64);
+        hash_labeled("qcf-v1-listing-lock", &(address, mark))
     }
 }

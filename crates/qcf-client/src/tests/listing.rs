@@ -10,7 +10,7 @@ use super::{
     simulated_mixes::MixBehavior,
     user::{create_draft, list_notes},
 };
-use crate::{FetchOptions, Listing, ReportGuard, SendOptions, WatchEvent};
+use crate::{FetchOptions, Listing, ProfileSecret, ReportGuard, SendOptions, WatchEvent};
 
 #[tokio::test(start_paused = true)]
 async fn sync_that_is_cancelled_during_a_collection_leaves_its_messages_to_the_next_call() {
@@ -78,5 +78,17 @@ async fn message_on_which_the_listener_of_a_watch_fails_is_reported_again() {
     let on_event = |event| assert!(!matches!(event, WatchEvent::Messages(_)), "the listener fails");
     let watch = tokio::spawn(async move { client.watch(Duration::from_secs(1), on_event).await });
     assert!(watch.await.unwrap_err().is_panic());
+    assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["tip"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_of_a_listing_outlasts_a_change_of_the_key() {
+    let pair = Pair::new();
+    pair.send_to_ada("tip").await;
+    let client = pair.ada.clone().with_listing(Listing::new(pair.ada.get_profile()));
+    assert_eq!(list_notes(&client.fetch(&FetchOptions::default()).await.unwrap()), ["tip"]);
+    pair.ada.get_profile().set_secret(Some(ProfileSecret::Key(&[1; 32]))).unwrap();
+    assert!(pair.ada.fetch_fresh().await.messages.is_empty());
+    drop(client);
     assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["tip"]);
 }
