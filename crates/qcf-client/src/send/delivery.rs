@@ -3,9 +3,10 @@
 use std::{
     io,
     pin::{Pin, pin},
+    time::Duration,
 };
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, maybe_done};
 use qcf_protocol::{
     Address, Digest,
     backup::{BackupKey, RequestBackup},
@@ -13,12 +14,12 @@ use qcf_protocol::{
 };
 use tokio::{
     sync::oneshot,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
-    BackupStatus, Draft, OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress,
-    SendReport, SendStatus,
+    BackupStatus, Draft, OutboxEntry, PrivacyWarning, Recipient, RecordBuilder, SendOptions,
+    SendProgress, SendReport, SendStatus,
     attempt::SendAttempt,
     backup::BackupUpload,
     content::{CheckedDraft, SealedDraft},
@@ -35,6 +36,8 @@ use crate::{
 
 /// A send waits for a late receipt for one slot length, and this long at least.
 const MIN_OVERDUE_WAIT_MS: u64 = 20_000;
+/// How long a stopped send still waits to store its draft, which may be the only copy of the note.
+const STOPPED_CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
 /// The envelopes that one call seals for a record. A note gets another only if no byte of the last one
 /// has left the device.
 pub(super) const MAX_ENVELOPE_COUNT: usize = 5;
@@ -85,8 +88,25 @@ impl Client {
         options: &SendOptions,
         stop: impl Future<Output = ()>,
     ) -> Result<SendReport, Error> {
-        let (client, draft) = (self.clone(), draft.clone());
-        let claimed = crate::blocking::run_blocking(move || client.claim_draft(draft)).await?;
+        let (client, owned_draft) = (self.clone(), draft.clone());
+        let claim = crate::blocking::run_blocking(move || client.claim_draft(owned_draft));
+        let mut stop = pin!(maybe_done(stop));
+        let claim_timeout = async {
+            stop.as_mut().await;
+            sleep(STOPPED_CLAIM_TIMEOUT).await;
+        };
+        let claimed = tokio::select! {
+            biased;
+            claimed = claim => claimed?,
+            () = claim_timeout => {
+                let address = match &draft.recipient {
+                    Recipient::Address { address, .. } => Address::parse(address).ok(),
+                    Recipient::SenderOf { .. } => None,
+                };
+                let report = Delivery::new(self, options.clone(), draft.id, address).report;
+                return Ok(SendReport { is_draft_stored: false, ..report });
+            }
+        };
         self.send_claimed_draft(claimed, options, stop).await
     }
 
@@ -144,6 +164,7 @@ impl<'a> Delivery<'a> {
         let report = SendReport {
             outcome: Outcome::Refused(Refusal::Interrupted),
             draft_id,
+            is_draft_stored: true,
             id: None,
             log: None,
             address,

@@ -318,13 +318,6 @@ impl Transaction<'_> {
         Ok(self.get(record_id)?.or(self.get::<ExpiredDraft>(record_id)?.map(|expired| expired.0)))
     }
 
-    /// Returns whether the draft is unsent after a send that was refused or interrupted.
-    pub(super) fn has_failed_send(&self, draft_id: &Digest) -> StorageResult<bool> {
-        Ok(matches!(self.get_draft_status(draft_id)?, Some(DraftStatus::Unsent(_)))
-            && (self.get::<StartedSend>(draft_id)?.is_some()
-                || self.get_latest_record_id(draft_id)?.is_some()))
-    }
-
     pub(super) fn get_latest_record_id(&self, draft_id: &Digest) -> StorageResult<Option<Digest>> {
         Ok(self.get::<LatestRecord>(draft_id)?.map(|latest| latest.record_id))
     }

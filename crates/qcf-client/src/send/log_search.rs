@@ -7,7 +7,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{Draft, OutboxEntry, SendStatus, SentDraft, outbox::SendEvent};
+use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft, outbox::SendEvent};
 use crate::{
     Client, Error, InputError, Profile, ProfileError,
     core::{MAX_CALL_DURATION, Outcome},
@@ -174,11 +174,11 @@ impl Profile {
         })
     }
 
-    /// Returns whether a send of `draft` has failed, and a saved entry has its recipient and note. A search
-    /// can find the original of a resend at any time. Ask before sending such a draft.
+    /// Returns whether `draft` is stored and unsent, and a saved entry has its recipient and note. The
+    /// original of a failed or declined resend can be saved at any time. Ask before sending such a draft.
     pub fn has_saved_copy(&self, draft: &Draft) -> Result<bool, ProfileError> {
         self.read(|transaction| {
-            if !transaction.has_failed_send(&draft.id)? {
+            if !matches!(transaction.get_draft_status(&draft.id)?, Some(DraftStatus::Unsent(_))) {
                 return Ok(false);
             }
             for SentDraft { record_id, draft: sent } in transaction.list()? {

@@ -48,6 +48,8 @@ pub struct SendReport {
     pub outcome: Outcome,
     /// The id under which the profile keeps the note, and sends it again after a refusal.
     pub draft_id: Digest,
+    /// False if the send was stopped while it waited for the profile, which may then lack the note.
+    pub is_draft_stored: bool,
     /// The record's id and log. `None` if the send was refused before it had an outbox entry.
     pub id: Option<Digest>,
     pub log: Option<LogId>,

@@ -202,6 +202,30 @@ async fn send_that_is_interrupted_during_a_wait_for_the_lock_stores_no_envelope(
 }
 
 #[tokio::test(start_paused = true)]
+async fn stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft() {
+    let simulation = Simulation::new(4);
+    let (user, draft, options) =
+        (User::new(&simulation), create_draft("note"), SendOptions::default());
+    let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
+    std::thread::spawn(move || {
+        other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
+    });
+    lock_sender.send(()).unwrap();
+    let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
+    assert!(futures::poll!(&mut send).is_pending());
+    advance(Duration::from_secs(4)).await;
+    let report = send.await.unwrap();
+    assert!(matches!(report.outcome, Outcome::Refused(_)) && !report.is_draft_stored);
+
+    drop(lock_sender);
+    let draft = create_draft("other note");
+    let report = user.send_with_options(&draft, &options, async {}).await.unwrap();
+    assert!(matches!(report.outcome, Outcome::Refused(_)) && report.is_draft_stored);
+    let status = user.get_profile().get_draft_status(&draft.id).unwrap();
+    assert_eq!((status, count_saved_records(&simulation)), (Some(DraftStatus::Unsent(draft)), 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_disk_failure_is_an_error() {
     for write_count in 0..4 {
         let simulation = Simulation::new(4);

@@ -136,6 +136,22 @@ fn failed_resend_whose_original_is_found_saved_needs_a_confirmation() {
 }
 
 #[test]
+fn declined_resend_whose_original_is_found_saved_needs_a_confirmation() {
+    let denying = DenyingCluster::launch();
+    let source = denying.cluster.create_client("source");
+    denying.send_without_receipt(&source, "tip");
+    // A declined resend is stored like this, and its send never starts.
+    let draft = Draft::new(Recipient::Address { address: REPORTER.into(), is_named: false }, "tip");
+    source.open_client().get_profile().save_draft(&draft).unwrap();
+    let id = draft.id.to_string();
+    let outbox = source.build_command(&["outbox", "--search"]).run_text();
+    assert!(outbox.stdout.contains("deliver it twice"), "{outbox:?}");
+    source.run(&["send", "--draft", &id]).expect_error(2, "deliver it twice");
+    TestUi::launch(&source).get(&format!("write?draft={id}")).expect(200, "deliver it twice");
+    source.run(&["send", "--draft", &id, "--yes"]).expect_json(0);
+}
+
+#[test]
 fn codename_is_not_ready_while_a_draft_is_being_sent() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");

@@ -421,6 +421,10 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
             describe_refusal(refusal)
         ),
+        Outcome::Refused(refusal) if !report.is_draft_stored => format!(
+            "Refused. The profile was busy, so the note may not be kept as a draft.\nCause: {refusal}.\n\
+             Nothing has left this device, so it is safe to repeat the command."
+        ),
         Outcome::Unknown(UnknownCause::NotAwaited) if codename.is_some() && report.is_accepted => {
             format!(
                 "Accepted for {recipient}. The note still travels, and you get no receipt. Do not send it again."
@@ -477,7 +481,7 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         "codename": codename,
         "receipt_due_ms": report.receipt_due_ms,
         "privacy_warning": report.privacy_warning.map(|warning| warning.to_string()),
-        "draft_id": report.draft_id,
+        "draft_id": report.is_draft_stored.then_some(report.draft_id),
         "position": receipt.map(|receipt| receipt.get_proof().position),
         "signers": receipt.map(|receipt| receipt.list_signers()),
         "session_key": session_key,
