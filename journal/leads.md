@@ -113,6 +113,8 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | `qcf status` may skip its receipt probe if the quorum is lost midway | Repeated, with exit code 0. Fixed: tool-1 |
 | Repeating a `change submit` may say that nothing was submitted | Repeated with a new relay that had stopped. Fixed: tool-2. A change of both relays and servers was not run; it fails in the same check |
 | `change submit` of an applied change exits with 2 | Repeated. Fixed: tool-2 |
+| A link between two mixes, or from an exit to the gateways, passes only small calls | chain-1 |
+| A failed resolver at an exit; an exit that reaches f gateways or fewer | chain-1. Not run on real processes: one test fails every new connection to the gateways, and another checks the boundary |
 
 ## Not tried
 
@@ -129,3 +131,5 @@ All are from reading, or were seen once.
 - A start on a full copy-on-write disk marks replayed blocks as saved although their tail is not synced. A vote for one would have to precede the first `DiskFull`.
 - SIGTERM did not end a server within 6 s while a sync of its vote journal was stalled.
 - A cancelled change of key ended a second client's watch with "another process changed the passphrase".
+- A relay logs "overloaded" in the control of chain-2, without a refusal.
+- Base64 bodies in a UTF-16 file give no code. A command that raced a wipe once said "unable to open database file".

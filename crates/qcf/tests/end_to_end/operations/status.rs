@@ -62,6 +62,16 @@ fn server_whose_clock_keeps_it_from_voting_is_no_part_of_the_margin() {
     let check = crate::harness::QcfCommand::new(&["server", "check"]);
     let output = check.with_option("--config", server.get_config_file()).run_json();
     output.expect_error(1, "behind");
+
+    // Without peers the server has no samples, and reports an offset of 0.
+    cluster.kill_servers(&[0, 1, 2, 3]);
+    cluster.start_server(0).unwrap();
+    cluster.wait_for_server(0, ServerState::Recovering);
+    let check = crate::harness::QcfCommand::new(&["server", "check"]);
+    let config_file = cluster.get_server(0).unwrap().get_config_file().to_owned();
+    let report = check.with_option("--config", config_file).run_json().expect_json(0);
+    let clock = report["checks"].as_array().unwrap().iter().find(|it| it["name"] == "clock");
+    assert!(clock.unwrap()["detail"].as_str().unwrap().starts_with("not checked"), "{report}");
 }
 
 #[test]

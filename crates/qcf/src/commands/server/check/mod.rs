@@ -293,14 +293,10 @@ fn check_reported_clock(config: &ServerConfig, cause: String) -> CheckResult {
     struct ClockStatus {
         clock_offset_ms: i64,
     }
-    let Ok(ClockStatus { clock_offset_ms }) = fetch_status(config.admin_listen) else {
-        return Ok((CheckStatus::Warning, cause));
-    };
-    require_small_skew(clock_offset_ms, "the clocks of more than f peers")?;
-    Ok((
-        CheckStatus::Warning,
-        format!("the running server reports no skew; agreed time is {cause}"),
-    ))
+    if let Ok(ClockStatus { clock_offset_ms }) = fetch_status(config.admin_listen) {
+        require_small_skew(clock_offset_ms, "the clocks of more than f peers")?;
+    }
+    Ok((CheckStatus::Warning, cause))
 }
 
 /// Returns how far the local clock is provably ahead, given that the block with `agreed_ms` was
