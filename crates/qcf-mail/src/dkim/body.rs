@@ -112,7 +112,7 @@ pub(super) fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
 
 /// The MIME headers may be unsigned. Another type, charset or encoding could then move a responder's
 /// words into a tag, a comment or an epilogue. So this reads `bytes` as plain text, with and without tags.
-fn has_hidden_ticket_number(bytes: &[u8]) -> bool {
+pub(super) fn has_hidden_ticket_number(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes).replace("=\r\n", "");
     let pieces = text.split('<').map(|piece| piece.split_once('>').map_or(piece, |(_, rest)| rest));
     has_ticket_number(&text) || has_ticket_number(&Vec::from_iter(pieces).join(" "))

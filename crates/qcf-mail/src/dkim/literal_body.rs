@@ -5,15 +5,12 @@
 //! too. So only syntax from closed lists is skipped here, and any other mail needs attestations.
 
 use encoding_rs::{Encoding, mem::decode_latin1};
-use mail_parser::decoders::quoted_printable::quoted_printable_decode;
 use mailparse::{ParsedMail, body::Body, parse_headers, parse_mail};
 
 use super::{
     Coverage,
-    body::{
-        begins_with_proof, canonicalize_body, find_first_leaf, remove_markup, skip_cleartext_header,
-    },
-    wording::has_ticket_number,
+    body::{begins_with_proof, canonicalize_body, find_first_leaf, skip_cleartext_header},
+    decodings::has_ticket_number_in_any_decoding,
 };
 use crate::proof::ProofText;
 
@@ -66,6 +63,8 @@ const HTML_TOKENS: [&str; 17] = [
 const MIN_RANDOM_SIZE_WITH_DIGIT: usize = 12;
 /// Thunderbird's random characters, which may all be letters.
 const MIN_RANDOM_SIZE: usize = 24;
+/// Outlook's boundary in lower case, with `#` for a hexadecimal digit.
+const OUTLOOK_BOUNDARY: &str = "----=_nextpart_###_####_########.########";
 
 /// Returns the coverage with which no unsigned header can hide a responder's words in `raw_message`.
 /// `domain` is the author's.
@@ -80,7 +79,7 @@ pub(super) fn get_required_coverage(
             if is_standard_framing(framing)
                 && read_literally(&leaf)
                     .is_some_and(|it| begins_with_proof(&it, proof, domain))
-                && !has_encoded_ticket_number(body) =>
+                && !has_ticket_number_in_any_decoding(body, proof) =>
         {
             Coverage::To
         }
@@ -104,7 +103,7 @@ fn is_standard_framing(framing: &[u8]) -> bool {
         let boundary = phrase.strip_prefix("--").or_else(|| phrase.strip_prefix("boundary="));
         let charset = phrase.strip_prefix("charset=");
         MIME_PHRASES.contains(&phrase)
-            || boundary.is_some_and(is_random_boundary)
+            || boundary.is_some_and(|it| is_random_boundary(it) || is_outlook_boundary(it))
             || charset.is_some_and(|label| Encoding::for_label(label.as_bytes()).is_some())
     })
 }
@@ -117,6 +116,15 @@ fn is_random_boundary(boundary: &str) -> bool {
     };
     let mut runs = boundary.split(['-', '_', '=', '.']);
     runs.clone().all(|run| run.bytes().all(|it| it.is_ascii_alphanumeric())) && runs.any(is_random)
+}
+
+fn is_outlook_boundary(boundary: &str) -> bool {
+    let is_match = |(byte, expected): (u8, u8)| match expected {
+        b'#' => byte.is_ascii_hexdigit(),
+        _ => byte == expected,
+    };
+    boundary.len() == OUTLOOK_BOUNDARY.len()
+        && boundary.bytes().zip(OUTLOOK_BOUNDARY.bytes()).all(is_match)
 }
 
 /// Returns the content of `part` whatever its type and charset, without [`HTML_TOKENS`].
@@ -139,14 +147,6 @@ fn read_literally(part: &ParsedMail) -> Option<String> {
         }
     }
     Some(output + &text[offset..])
-}
-
-/// Returns whether `body` has a ticket number if its true headers say HTML, quoted-printable or Latin-1.
-fn has_encoded_ticket_number(body: &[u8]) -> bool {
-    [Some(body), quoted_printable_decode(body).as_deref()].into_iter().flatten().any(|bytes| {
-        let text = decode_text(bytes);
-        has_ticket_number(&text) || has_ticket_number(&remove_markup(&text))
-    })
 }
 
 /// Reads UTF-8, and each invalid byte as Latin-1, so that a stranger's bytes do not select the charset.

@@ -7,6 +7,7 @@
 
 mod body;
 mod content;
+mod decodings;
 mod delivery;
 mod encoded_words;
 mod headers;

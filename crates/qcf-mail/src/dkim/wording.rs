@@ -66,7 +66,12 @@ pub(super) fn is_classification_label(text: &str, domain: &str) -> bool {
 /// Returns whether a word of `text` begins a phrase such as "Ticket 7", "ticket is number 7" or
 /// "Case ID: AB-7".
 pub(super) fn has_ticket_number(text: &str) -> bool {
-    let text = text.to_ascii_lowercase();
+    has_ticket_number_after(text, |it| !it.is_alphabetic())
+}
+
+/// Like [`has_ticket_number`], but a word begins after each character that satisfies `is_boundary`.
+pub(super) fn has_ticket_number_after(text: &str, is_boundary: impl Fn(char) -> bool) -> bool {
+    let (original, text) = (text, text.to_ascii_lowercase());
     let is_numbered = |(offset, noun): (usize, &str)| {
         let is_separator = |character| is_invisible(character) || ":.#".contains(character);
         let rest = skip_verb(skip_verb(&text[offset + noun.len()..]).trim_start_matches(':'));
@@ -81,7 +86,7 @@ pub(super) fn has_ticket_number(text: &str) -> bool {
             starts_with_digit(number)
                 || (text.starts_with(is_separator) && starts_with_digit(&number[prefix_size..]))
         };
-        !text[..offset].ends_with(char::is_alphabetic)
+        original[..offset].chars().next_back().is_none_or(&is_boundary)
             && ((noun == "ticket" && starts_with_digit(rest))
                 || NUMBER_MARKERS.iter().filter_map(|it| rest.strip_prefix(it)).any(is_identifier))
     };

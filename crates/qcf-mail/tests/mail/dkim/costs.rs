@@ -75,7 +75,6 @@ async fn no_message_takes_long_to_verify() {
     let innermost = format!("\r\n{body}{}", "Σ".repeat(115_000));
     let wrap = |entity: String, depth| build_multipart(&format!("a{depth}"), "", &[&entity]);
     messages.push(replace_entity(&(0..8).fold(innermost, wrap)));
-
     let mut slow_messages = Vec::new();
     for (index, message) in messages.iter().enumerate() {
         assert!(message.len() <= MAX_INTAKE_BYTES, "message {index} is refused for its size");
@@ -86,4 +85,18 @@ async fn no_message_takes_long_to_verify() {
         slow_messages.extend((cpu_time > MAX_CPU_TIME).then_some((index, cpu_time)));
     }
     assert_eq!(slow_messages, []);
+}
+
+/// A valid signature without MIME headers makes the verifier search about 20 decodings of the body.
+#[tokio::test]
+async fn search_of_every_decoding_is_linear() {
+    let (fixture, body) = (Fixture::start().await, PROOF.get_body());
+    for unit in ["Σ", "é=E9+a &#", "<é>case is ", "本a=81b€c\x1b(J+a case is "] {
+        let text = format!("{body}{}\r\n", unit.repeat(220_000 / unit.len()));
+        let message = fixture.sign(&replace_body("", &text));
+        let start = read_cpu_time();
+        let proof = verify_proof(&fixture.verifier, message.as_bytes()).await.unwrap();
+        let cpu_time = read_cpu_time() - start;
+        assert!(!proof.needs_attestation && cpu_time < 10 * MAX_CPU_TIME, "{unit}: {cpu_time:?}");
+    }
 }

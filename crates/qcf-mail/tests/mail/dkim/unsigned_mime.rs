@@ -1,5 +1,8 @@
 //! Proofs whose signature covers `To`, but not both MIME headers.
 
+use encoding_rs::Encoding;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
 use super::*;
 
 const GMAIL_HEADERS: &str = PROVIDER_HEADERS[1];
@@ -45,6 +48,7 @@ async fn unsigned_content_type_hides_no_words_after_a_strangers_name() {
         // No name is needed: the decoder drops these letters, and a separator is a boundary.
         as_quoted(format!("Спасибо. Вы написали:\r\n{body}")),
         build_framing("", "--------", &part),
+        build_framing("", "----=_NextPart_000_0001_Original.Received", &part),
         build_framing("", "---Originalnachricht-----", &part),
         build_framing(&format!("This is a MIME{words}"), BOUNDARY, &part),
         build_framing(
@@ -96,6 +100,56 @@ async fn changed_or_removed_transfer_encoding_and_type_hide_no_words() {
     }
 }
 
+/// Returns `text` in each charset that the verifier decodes and that can encode it, with the label.
+fn encode_in_each_charset(text: &str) -> Vec<(String, Vec<u8>)> {
+    let labels = "utf-8 big5 euc-jp euc-kr gbk gb18030 iso-2022-jp shift_jis ibm866 koi8-r koi8-u \
+        macintosh x-mac-cyrillic windows-874";
+    let labels = (labels.split(' ').map(str::to_owned))
+        .chain((2..=16).map(|it| format!("iso-8859-{it}")))
+        .chain((1250..=1258).map(|it| format!("windows-{it}")));
+    let encode_text = |label: String| {
+        let (bytes, _, is_lossy) = Encoding::for_label(label.as_bytes())?.encode(text);
+        (!is_lossy).then(|| (label, bytes.into_owned()))
+    };
+    labels.filter_map(encode_text).collect()
+}
+
+#[tokio::test]
+async fn no_change_of_mime_headers_hides_a_ticket_number() {
+    let (fixture, body) = (Fixture::start().await, PROOF.get_body());
+    let mut responses = Vec::new();
+    for (subtype, text) in [
+        ("html", "<p>Ticket&#160;#4711</p>"),
+        ("html", "<p>【&#67;ase <b>No.</b>\u{3000}4711】</p>"),
+        ("plain", "\r\n【Ticket #4711】"),
+        ("plain", "\r\n«Incident ID: AB-7»"),
+        ("plain", "\r\nRequest\u{3000}#4711"),
+        ("plain", "\r\nTicket\u{a0}#4711"),
+        ("plain", "Ticket\u{a0}#4711"),
+    ] {
+        let encodings = encode_in_each_charset(&format!("{}{text}", body.trim_end()));
+        responses.extend(encodings.into_iter().map(|(label, bytes)| (subtype, label, bytes)));
+    }
+    responses.push(("plain", "utf-7".into(), format!("{body}Ticket +ACM-4711").into()));
+    let mut accepted_responses = Vec::new();
+    for (subtype, charset, bytes) in responses {
+        let quoted = String::from_iter(bytes.iter().map(|it| format!("={it:02X}=\r\n")));
+        let encodings = [("base64", BASE64_MIME.encode(&bytes)), ("quoted-printable", quoted)];
+        let unencoded = String::from_utf8(bytes).ok().map(|it| ("8bit", it + "\r\n"));
+        for (encoding, content) in encodings.into_iter().chain(unencoded) {
+            let true_type = format!("Content-Type: text/{subtype}; charset={charset}\r\n");
+            let headers = format!("{true_type}Content-Transfer-Encoding: {encoding}\r\n");
+            let signed = fixture.sign_as_provider(GMAIL_HEADERS, &replace_body(&headers, &content));
+            assert_eq!(fixture.get_refusal(&signed).await, Some(AlteredText), "{signed}");
+            let presented = signed.replacen(&true_type, "", 1);
+            if needs_attestation(&fixture, &presented).await == Ok(false) {
+                accepted_responses.push(headers);
+            }
+        }
+    }
+    assert_eq!(accepted_responses, [""; 0]);
+}
+
 #[tokio::test]
 async fn usual_proofs_need_no_attestation() {
     let (fixture, body) = (Fixture::start().await, PROOF.get_body());
@@ -111,7 +165,18 @@ async fn usual_proofs_need_no_attestation() {
         format!("{header}\r\n\r\n{content}")
     };
     let gmail = build_entity("", BOUNDARY, &plain);
+    let footer = "Staircase No. 3, Case postale 12, Genève. In case of error, call 112. 本邮件含有保密信息。";
+    let mut random = StdRng::seed_from_u64(1);
+    let logo =
+        build_part("image/png", &Vec::<u8>::from_iter((0..150_000).map(|_| random.random())));
     for entity in [
+        build_entity("", BOUNDARY, &format!("{plain}{footer}\r\n--{BOUNDARY}\r\n{logo}")),
+        build_part("text/plain; charset=utf-8", &format!("{body}{footer}")),
+        build_entity(
+            "This is a multipart message in MIME format.\r\n\r\n",
+            "----=_NextPart_000_0001_01DA1234.5678ABC0",
+            &plain,
+        ),
         format!("\r\n[Public]\r\n{body}-- \r\nAda Reed <ada@news.example>"),
         format!("{QUOTED_PRINTABLE}\r\n\r\n{body}Envoy=C3=A9 de mon iPhone"),
         build_entity("", "000000000000f3a1c5061b7e9d05", &gmail),

@@ -1,0 +1,82 @@
+//! Searches a body for a ticket number under every MIME header with which the verifier reads text.
+//!
+//! The verifier's text is a function of the signed bytes, a transfer encoding, a charset and a type.
+//! Each comes from a finite set, and this module applies the verifier's own decoders to their product.
+//! So a body that passes is not refused for a ticket number under its true headers either.
+
+use std::collections::HashSet;
+
+use encoding_rs::{Encoding, mem::decode_latin1};
+use mailparse::{body::Body, parse_content_type};
+
+use super::{
+    body::{has_hidden_ticket_number, remove_markup},
+    wording::has_ticket_number_after,
+};
+use crate::proof::ProofText;
+
+/// Any other value leaves the bytes unchanged.
+const TRANSFER_ENCODINGS: [&str; 3] = ["8bit", "quoted-printable", "base64"];
+/// The decoders of `mailparse` in which a character can have several bytes: UTF-7, and those of the
+/// WHATWG Encoding Standard, where GBK is GB18030. All others extend ASCII with single bytes.
+const MULTIBYTE_CHARSETS: [&str; 10] = [
+    "utf-8",
+    "utf-7",
+    "utf-16le",
+    "utf-16be",
+    "big5",
+    "euc-jp",
+    "euc-kr",
+    "gb18030",
+    "iso-2022-jp",
+    "shift_jis",
+];
+
+/// Returns whether some transfer encoding, charset and text type show a ticket number in `body`.
+pub(super) fn has_ticket_number_in_any_decoding(body: &[u8], proof: &ProofText) -> bool {
+    // The verifier searches the text after the proof, so a word also begins after the digest.
+    let proof_body = proof.get_body();
+    let is_boundary = |it: char| !it.is_alphabetic() || proof_body.trim_end().ends_with(it);
+    let has_match = |text: &str| has_ticket_number_after(text, is_boundary);
+    let contents: HashSet<_> =
+        TRANSFER_ENCODINGS.iter().filter_map(|it| decode_transfer_encoding(body, it)).collect();
+    contents.iter().any(|content| {
+        let texts = MULTIBYTE_CHARSETS.iter().filter_map(|it| decode_charset(content, it));
+        let mut texts: HashSet<_> = texts.map(|it| replace_non_ascii(it.as_bytes())).collect();
+        // This is the result for every single-byte charset.
+        texts.insert(replace_non_ascii(content));
+        has_hidden_ticket_number(content)
+            || texts.iter().any(|text| has_match(text) || has_match(&remove_markup(text)))
+    })
+}
+
+/// Returns `None` if `body` is invalid in `encoding`, in which case the verifier reads no text either.
+fn decode_transfer_encoding(body: &[u8], encoding: &str) -> Option<Vec<u8>> {
+    match Body::new(body, &parse_content_type("text/plain"), &Some(encoding.into())) {
+        Body::Base64(it) | Body::QuotedPrintable(it) => it.get_decoded().ok(),
+        _ => Some(body.to_vec()),
+    }
+}
+
+fn decode_charset(content: &[u8], charset: &str) -> Option<String> {
+    match Body::new(content, &parse_content_type(&format!("text/plain; charset={charset}")), &None)
+    {
+        Body::SevenBit(it) => it.get_as_string().ok(),
+        _ => None,
+    }
+}
+
+/// Replaces each run of bytes outside ASCII with a no-break space. A ticket number has such characters
+/// only as white space, so none is lost, and most charsets then give the same text.
+fn replace_non_ascii(mut bytes: &[u8]) -> String {
+    let mut output = String::new();
+    loop {
+        let (ascii, rest) = bytes.split_at(Encoding::ascii_valid_up_to(bytes));
+        output.push_str(&decode_latin1(ascii));
+        if rest.is_empty() {
+            return output;
+        }
+        output.push('\u{a0}');
+        bytes = &rest[rest.iter().position(u8::is_ascii).unwrap_or(rest.len())..];
+    }
+}
