@@ -31,6 +31,8 @@ const TEMPORARY_FILE_PREFIX: &str = ".profile-";
 /// "qcfp" in ASCII.
 pub(super) const APPLICATION_ID: u32 = 0x7163_6670;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
+/// That of SQLite's own busy handler.
+const MAX_LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A smaller amount of free pages stays in the file, since the next fetch would need it again.
 const MIN_RELEASED_SIZE: u64 = 1 << 20;
 /// The value of `PRAGMA auto_vacuum` under which free pages can be released without a rewrite.
@@ -106,7 +108,8 @@ impl Database {
         restrict_to_owner(&path)?;
         // A restored copy may be in a directory of any mode. It must open even if that mode stays.
         let _ = restrict_directory(directory);
-        let (file_id, connection) = (read_file_id(&path)?, connect(&path)?);
+        let file_id = read_file_id(&path)?;
+        let connection = connect(&path, file_id)?;
         let (version, header) = read_format_version(&connection)
             .and_then(|version| Ok((version, read_header(&connection)?)))
             .map_err(|kind| attribute_error(&connection, kind))?;
@@ -197,8 +200,8 @@ impl Database {
     /// Returns `kind`, or an I/O error in place of damage that a check of the whole file does not find,
     /// or that a failure of the disk can explain.
     pub fn confirm_damage(&mut self, kind: ProfileErrorKind) -> ProfileErrorKind {
-        // A transaction that has waited for a wipe finds zeros.
-        if let ProfileErrorKind::Damaged(_) = kind
+        // A transaction that has waited for a wipe finds zeros, or has ended its wait.
+        if let ProfileErrorKind::Damaged(_) | ProfileErrorKind::Locked = kind
             && let Err(removed @ ProfileErrorKind::Removed) = self.check_file()
         {
             return removed;
@@ -543,7 +546,7 @@ fn create_file(directory: &Path, cipher: &Cipher) -> StorageResult<()> {
     restrict_directory(directory)?;
 
     let file = tempfile::Builder::new().prefix(TEMPORARY_FILE_PREFIX).tempfile_in(directory)?;
-    create_schema(&connect(file.path())?, cipher)?;
+    create_schema(&connect(file.path(), read_file_id(file.path())?)?, cipher)?;
     randomize_change_counter(file.as_file())?;
     match file.persist_noclobber(directory.join(FILE_NAME)) {
         // A concurrent command created the profile first.
@@ -655,18 +658,33 @@ fn read_file_id(path: &Path) -> io::Result<Option<FileId>> {
     }
 }
 
-fn connect(path: &Path) -> StorageResult<Connection> {
+fn connect(path: &Path, file_id: Option<FileId>) -> StorageResult<Connection> {
     // SQLite reads a relative path that starts with "file:" as a URI.
     let path = std::path::absolute(path)?;
-    let connection = Connection::open_with_flags(
-        path,
+    let mut connection = Connection::open_with_flags(
+        &path,
         OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX,
     )?;
-    connection.busy_timeout(LOCK_TIMEOUT)?;
+    connection.busy_handler(Some(create_busy_handler(path, file_id)))?;
     connection
         .execute_batch(SETTINGS)
         .map_err(|error| attribute_error(&connection, error.into()))?;
     Ok(connection)
+}
+
+/// Like SQLite's `busy_timeout`, but it ends the wait once `path` is another file, for the reason at
+/// [`Database::check_file`]. It counts its sleeps, so a suspension does not use up the timeout.
+fn create_busy_handler(path: PathBuf, file_id: Option<FileId>) -> impl FnMut(i32) -> bool + Send {
+    let mut waited = Duration::ZERO;
+    move |retry_count| {
+        if retry_count == 0 {
+            waited = Duration::ZERO;
+        }
+        let delay = (waited / 2).clamp(Duration::from_millis(1), MAX_LOCK_RETRY_DELAY);
+        std::thread::sleep(delay);
+        waited += delay;
+        waited <= LOCK_TIMEOUT && !read_file_id(&path).is_ok_and(|id| id != file_id)
+    }
 }
 
 /// Fails unless this release can read the version.

@@ -105,7 +105,9 @@ impl Profile {
         let directory = directory.as_ref().to_path_buf();
         let database = match Database::open(&directory, secret) {
             // It has waited for a wipe. A second attempt would create a new profile.
-            Err(ProfileErrorKind::Damaged(_)) if !Self::exists(&directory) => {
+            Err(ProfileErrorKind::Damaged(_) | ProfileErrorKind::Locked)
+                if !Self::exists(&directory) =>
+            {
                 Err(ProfileErrorKind::Removed)
             }
             Err(kind) if kind.is_sqlite_finding() => Database::open(&directory, secret),

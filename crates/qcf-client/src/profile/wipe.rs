@@ -315,6 +315,28 @@ mod tests {
         }
     }
 
+    #[test]
+    fn call_that_waits_for_the_lock_of_a_wiped_profile_keeps_the_journal_of_the_next() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, _) = create_profile(directory.path());
+        let (old_profile, journal) =
+            (Profile::open(&directory, None).unwrap(), directory.path().join("profile.db-journal"));
+        let lock_holder = rusqlite::Connection::open(&path).unwrap();
+        lock_holder.execute_batch("PRAGMA journal_mode = OFF; BEGIN EXCLUSIVE").unwrap();
+        let other_directory = tempfile::tempdir().unwrap();
+        let (new_path, _) = create_profile(other_directory.path());
+        std::thread::scope(|scope| {
+            let call = scope.spawn(|| old_profile.count_messages());
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            fs::rename(new_path, &path).unwrap();
+            fs::write(&journal, [JOURNAL_MAGIC, &[0; 1024]].concat()).unwrap();
+            lock_holder.execute_batch("COMMIT").unwrap();
+            let result = call.join().unwrap();
+            assert!(journal.exists());
+            assert!(result.unwrap_err().to_string().contains("wiped"));
+        });
+    }
+
     #[cfg(target_os = "linux")]
     #[test]
     fn wipe_waits_for_a_running_commit_and_zeroes_its_pages() {
