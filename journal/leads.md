@@ -46,7 +46,7 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | A signal while a resumed send turns its entry into a draft: it might report `unknown` for what is then a draft | Not reproduced in 5 aimed tries, or in those 226. The report and the entry were both `unknown`. By reading, the commit would have to end between the signal and the exit, and the draft is then listed |
 | `qcf codename` exits with 0 beside a draft whose send has failed, or a refused entry | By reading; unchanged. That note was never confirmed, `qcf outbox` lists it, and `qcf wipe` asks about notes that have not left |
 | Repeated read errors report an intact profile as damaged | store-1, which covers retest-1 |
-| A watch's wait for the profile's lock can change which poll is skipped on a slow link | store-2, open. The wait delays a poll on any link |
+| A watch's wait for the profile's lock can change which poll is skipped on a slow link | store-2, in part still open |
 | The lock change of source-2 has no test | It has one now, which fails with the earlier watch.rs |
 | Another layout of the page queue helps known-2 | No, by reasoning: the disk and the decryption time are the same |
 | A process that is stopped in a commit for over 5 s, or any commit outside Linux and Android, writes over a wipe's zeros | True by the code; not run. Recorded as phone-5's cost |
@@ -68,6 +68,9 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | One of 3,578 sends was refused for want of a fresh checkpoint | Not reproduced: 3,539 of 3,539 `qcf send --no-wait` were accepted while two of 7 servers and one relay were paused and another relay was cut from the servers, in turns of 3 to 25 s, at a host load near 100. The lead came from the load generator's shared connections, which were not run again |
 | `Client.open` with a key accepts an unencrypted profile | key-1 |
 | The output of `qcf codename` is refused as `--codename-file` | By the code, the advice counts as words, and the error gives their number. Unchanged |
+| "JNA: could not detach thread" | 150 rounds of calls and cancellations on each Kotlin dispatcher (JNA 5.13, OpenJDK 17), and the random stress of fetches and key changes. No bug of the library. 0 lines on the default and a single-thread dispatcher, 432 on `Dispatchers.Unconfined`. The JVM's thread count stayed at 13, and no listing or key was wrong. Likely cause, not confirmed in JNA: the coroutine resumes inside the wake callback, so its next callback is nested. docs/bindings.md advises another dispatcher |
+| The undo of a cancelled change of key under a held lock | Another process held the write lock during the undo. The same bug as binding-1, and fixed with it |
+| The undo under an I/O error | A directory in place of SQLite's journal; no real EIO. Reported by the next call, and repeated. Tested in `test_bindings.py` |
 
 ## Servers
 
@@ -133,3 +136,5 @@ All are from reading, or were seen once.
 - A cancelled change of key ended a second client's watch with "another process changed the passphrase".
 - A relay logs "overloaded" in the control of chain-2, without a refusal.
 - Base64 bodies in a UTF-16 file give no code. A command that raced a wipe once said "unable to open database file".
+- The rule on ticket numbers knows four English nouns, and no bare `#123`.
+- A false first email whose DNS lookup hangs; a repeated submit of a handover.
