@@ -1,10 +1,11 @@
 //! Damaged key files, and those of a later release.
 
-use std::{fs, io::Write, path::PathBuf, process::Command, thread};
+use std::{fs, io::Write, path::PathBuf, thread};
 
 use qcf_ceremony::Error;
 use qcf_crypto::hash::hash_parts;
 use qcf_protocol::Roster;
+use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::fixture::*;
 
@@ -73,7 +74,7 @@ fn share_that_becomes_unreadable_during_an_erasure_is_kept() {
         let mut files =
             Vec::from_iter((0..=intact_read_count).map(|it| server.get_path(&format!("{it}"))));
         fs::write(&files[0], "damaged").unwrap();
-        assert!(Command::new("mkfifo").args(&files[1..]).status().unwrap().success());
+        files[1..].iter().for_each(|file| mkfifoat(CWD, file, Mode::RUSR | Mode::WUSR).unwrap());
         fs::rename(files.pop().unwrap(), &path).unwrap();
         let (fifo_path, content) = (path.clone(), content.clone());
         let writer = thread::spawn(move || {

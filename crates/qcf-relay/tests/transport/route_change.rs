@@ -79,6 +79,6 @@ async fn relay_stops_limiting_after_its_route_has_become_longer() {
         });
     }
     delay_ms.store(250, Relaxed);
-    wait_until("the relay limits", async || call_server(0).await != Some(false)).await;
+    wait_until("the relay limits", async || call_server(0).await == Some(true)).await;
     wait_until("the limit is lifted", async || call_server(0).await == Some(false)).await;
 }

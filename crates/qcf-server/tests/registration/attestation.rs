@@ -1,4 +1,4 @@
-//! One-email proofs whose signature omits `To`, as that of Microsoft 365 does.
+//! One-email proofs whose signature omits `To`, as that of Microsoft 365 does, or a MIME header.
 
 use std::{
     sync::{
@@ -40,6 +40,15 @@ async fn start_network(spf_record: &str) -> (Arc<Fixture>, Signer) {
 }
 
 async fn start_servers(server_count: usize, spf_record: &str) -> (Arc<Fixture>, Signer) {
+    let signed_headers = ["From", "Date", "Subject", "Message-ID", "Content-Type"];
+    start_with_signed_headers(server_count, spf_record, &signed_headers).await
+}
+
+async fn start_with_signed_headers(
+    server_count: usize,
+    spf_record: &str,
+    signed_headers: &[&str],
+) -> (Arc<Fixture>, Signer) {
     let key = Ed25519Key::from_pkcs8_der(&Ed25519Key::generate_pkcs8().unwrap()).unwrap();
     let key_record = format!("k=ed25519; p={}", BASE64.encode(&key.public_key()));
     let records = [("main._domainkey.news.example.", &*key_record), ("news.example.", spf_record)];
@@ -48,7 +57,7 @@ async fn start_servers(server_count: usize, spf_record: &str) -> (Arc<Fixture>, 
     let fixture = Fixture::start_with_name_server(server_count, socket.local_addr().ok()).await;
     tokio::spawn(async move { qcf_mailsink::dns::serve_text_records(&socket, &records).await });
     let signer = DkimSigner::from_key(key).domain("news.example").selector("main");
-    (fixture, signer.headers(["From", "Date", "Subject", "Message-ID", "Content-Type"]))
+    (fixture, signer.headers(signed_headers.to_vec()))
 }
 
 fn build_signed_message(signer: &Signer, text: ProofText, footer: &str) -> String {
@@ -118,6 +127,26 @@ async fn rewritten_echo_earns_no_token() {
         assert_eq!(redeem_echo(attestations).await, Refused(Refusal::Email(MissingAttestation)));
     }
     assert!(matches!(redeem_echo(&[byzantine, attest_as(1, &digest)]).await, Token(_)));
+}
+
+/// With a signed `To`, the recipient has added a `Content-Type` that makes the robot's words a comment.
+#[tokio::test(flavor = "multi_thread")]
+async fn echo_with_an_unsigned_content_type_earns_no_token() {
+    let signed_headers = ["From", "To", "Date", "Subject"];
+    let (fixture, signer) = start_with_signed_headers(4, OTHER_HOST_POLICY, &signed_headers).await;
+    let (claim, _) = fixture.create_claim(1);
+    let text = ProofText { digest: claim.compute_digest(&fixture.get_network()).0 };
+    let message = text.build_message(&get_reporter(), &list_intakes(), SystemTime::now());
+    let message = String::from_utf8(message).unwrap();
+    let response = message.replacen("\r\n\r\n", "\r\n\r\n<!--, thank you. You wrote: -->", 1);
+    let redeem = async |message: &str, header: &str| {
+        let signature = signer.sign(message.as_bytes()).unwrap().to_header();
+        let step = Step::RedeemEmail(format!("{header}{signature}{message}").into_bytes());
+        fixture.call_registrar(3, &claim, step).await
+    };
+    let refusal = redeem(&response, "Content-Type: text/html\r\n").await;
+    assert_eq!(refusal, Refused(Refusal::Email(MissingAttestation)));
+    assert!(matches!(redeem(&message, "").await, Token(_)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

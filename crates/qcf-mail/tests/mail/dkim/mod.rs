@@ -210,18 +210,25 @@ async fn proof_verifies_with_what_programs_providers_and_employers_add() {
         build_opaque_signature(&plain),
         format!("Message-ID: <1@d>\r\nIn-Reply-To: <1@d>\r\nReferences: <1@d>\r\n{plain}"),
     ];
-    let mut refusals = Vec::new();
+    let (mut refusals, mut attested_indexes) = (Vec::new(), std::collections::BTreeSet::new());
     for (index, entity) in entities.iter().enumerate() {
         for headers in PROVIDER_HEADERS {
             let signed = fixture.sign_as_provider(headers, &replace_entity(entity));
             let refusal = match verify_proof(&fixture.verifier, signed.as_bytes()).await {
-                Ok(proof) => verify_proof(&fixture.verifier, &proof.message).await.err(),
+                Ok(proof) => {
+                    if proof.needs_attestation && headers != MICROSOFT_HEADERS {
+                        attested_indexes.insert(index);
+                    }
+                    verify_proof(&fixture.verifier, &proof.message).await.err()
+                }
                 Err(error) => Some(error),
             };
             refusals.extend(refusal.map(|refusal| (index, refusal)));
         }
     }
     assert_eq!(refusals, []);
+    // Styled HTML, containers, and these multiparts, whose boundaries are words. One intake suffices for the rest.
+    assert_eq!(Vec::from_iter(attested_indexes), [4, 5, 6, 7, 8, 9, 10, 11, 18, 21, 22]);
 }
 
 /// Whoever presents these has removed the unsigned headers, and has written the recipients.

@@ -89,6 +89,7 @@ async fn changed_or_removed_transfer_encoding_and_type_hide_no_words() {
         (ICLOUD_HEADERS, &html, &*quoted_html, format!("=3C!-- wrote: --=3E{body}")),
         (GMAIL_HEADERS, &html, "", format!("{body}Ticket&nbsp;4711")),
         (GMAIL_HEADERS, &quoted, "", format!("{body}Your ticket number is:=20\r\n4711")),
+        (GMAIL_HEADERS, &quoted, "", format!("{body}Ticket=C2=A04711")),
         (GMAIL_HEADERS, &utf8, "", format!("{body}Ticket=C2=A04711")),
         (GMAIL_HEADERS, &utf8, "", format!("{body}=FF Ticket=C2=A04711")),
         (GMAIL_HEADERS, &latin1, "", format!("{body}Ticket=A04711")),
