@@ -42,12 +42,22 @@ pub(super) fn has_ticket_number_in_any_decoding(body: &[u8], proof: &ProofText) 
         TRANSFER_ENCODINGS.iter().filter_map(|it| decode_transfer_encoding(body, it)).collect();
     contents.iter().any(|content| {
         let texts = MULTIBYTE_CHARSETS.iter().filter_map(|it| decode_charset(content, it));
+        // What a charset cannot decode is no white space in it.
+        let texts = texts.map(|it| it.replace(char::REPLACEMENT_CHARACTER, "?"));
         let mut texts: HashSet<_> = texts.map(|it| replace_non_ascii(it.as_bytes())).collect();
         // This is the result for every single-byte charset.
         texts.insert(replace_non_ascii(content));
         has_hidden_ticket_number(content)
+            || has_undecodable_shift(content)
             || texts.iter().any(|text| has_match(text) || has_match(&remove_markup(text)))
     })
+}
+
+/// Returns whether `content` may be in ISO-2022-KR, ISO-2022-CN or HZ-GB-2312, for which the library has
+/// no decoder. They write other characters as ASCII bytes after a shift.
+fn has_undecodable_shift(content: &[u8]) -> bool {
+    const SHIFT_OUT: u8 = 0x0e;
+    content.is_ascii() && (content.contains(&SHIFT_OUT) || content.windows(2).any(|it| it == b"~{"))
 }
 
 /// Returns `None` if `body` is invalid in `encoding`, in which case the verifier reads no text either.

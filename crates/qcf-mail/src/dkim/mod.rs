@@ -107,7 +107,8 @@ impl Verifier {
         Ok(VerifiedProof {
             digest: text.digest,
             date_s: parse_date_s(&message),
-            needs_attestation: coverage < get_required_coverage(&message, &text, domain),
+            needs_attestation: coverage < Coverage::TransferEncoding
+                && coverage < get_required_coverage(&message, &text, domain),
             address,
             message,
         })

@@ -74,7 +74,8 @@ pub(super) fn has_ticket_number_after(text: &str, is_boundary: impl Fn(char) -> 
     let (original, text) = (text, text.to_ascii_lowercase());
     let is_numbered = |(offset, noun): (usize, &str)| {
         let is_separator = |character| is_invisible(character) || ":.#".contains(character);
-        let rest = skip_verb(skip_verb(&text[offset + noun.len()..]).trim_start_matches(':'));
+        let rest = skip_verb(&text[offset + noun.len()..]).trim_start_matches([':', '-', '(', '[']);
+        let rest = skip_verb(rest);
         let starts_with_digit = |text: &str| text.starts_with(|it: char| it.is_ascii_digit());
         let is_identifier = |text: &str| {
             let number = skip_verb(text).trim_start_matches(is_separator);

@@ -152,6 +152,37 @@ async fn no_change_of_mime_headers_hides_a_ticket_number() {
 }
 
 #[tokio::test]
+async fn charset_without_a_decoder_hides_no_ticket_number() {
+    let (fixture, body) = (Fixture::start().await, PROOF.get_body());
+    // An ideographic space in ISO-2022-KR and in HZ-GB-2312.
+    for space in ["\x0e!!\x0f", "~{!!~}"] {
+        let response = replace_body("", &format!("{body}Ticket{space}#4711\r\n"));
+        let signed = fixture.sign_as_provider(GMAIL_HEADERS, &response);
+        assert_eq!(needs_attestation(&fixture, &signed).await, Ok(true), "{space:?}");
+    }
+}
+
+#[tokio::test]
+async fn ticket_number_after_a_hyphen_or_a_bracket_is_refused() {
+    let (fixture, body) = (Fixture::start().await, PROOF.get_body());
+    for text in ["Ticket-ID: 4711", "Ticket [#4711]", "Ticket-Nr. 4711", "Ticket (4711)"] {
+        let signed = fixture.sign(&replace_body("", &format!("{body}{text}\r\n")));
+        assert_eq!(fixture.get_refusal(&signed).await, Some(AlteredText), "{text}");
+    }
+}
+
+/// journal/bug-charset-2.md
+#[tokio::test]
+#[should_panic(expected = "later parts are searched undecoded")]
+async fn ticket_number_in_an_encoded_later_part_is_refused() {
+    let fixture = Fixture::start().await;
+    let parts = [PROOF.get_body(), "Ticket #4711".into()].map(|it| build_part("text/plain", &it));
+    let entity = build_multipart("mixed", "", &[&parts[0], &parts[1]]);
+    let signed = fixture.sign_as_provider(ICLOUD_HEADERS, &replace_entity(&entity));
+    assert!(fixture.get_refusal(&signed).await.is_some(), "later parts are searched undecoded");
+}
+
+#[tokio::test]
 async fn usual_proofs_need_no_attestation() {
     let (fixture, body) = (Fixture::start().await, PROOF.get_body());
     let plain = format!("Content-Type: text/plain; charset=\"UTF-8\"\r\n\r\n{body}");
@@ -178,6 +209,7 @@ async fn usual_proofs_need_no_attestation() {
             "----=_NextPart_000_0001_01DA1234.5678ABC0",
             &plain,
         ),
+        format!("\r\n{body}Ticket: +49 30 1234567\r\n"),
         format!("\r\n[Public]\r\n{body}-- \r\nAda Reed <ada@news.example>"),
         format!("{QUOTED_PRINTABLE}\r\n\r\n{body}Envoy=C3=A9 de mon iPhone"),
         build_entity("", "000000000000f3a1c5061b7e9d05", &gmail),
