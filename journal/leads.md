@@ -138,3 +138,5 @@ All are from reading, or were seen once.
 - Base64 bodies in a UTF-16 file give no code. A command that raced a wipe once said "unable to open database file".
 - The rule on ticket numbers knows four English nouns, and no bare `#123`.
 - A false first email whose DNS lookup hangs; a repeated submit of a handover.
+- Two mixes at 256 kbit/s under 5 sends a second gave 565 saved, 380 refused and 52 unknown sends, and lost no batch. Sends that start just before a relay's overload take about 70 s.
+- A replayed mail with a valid signature can cost 250 ms of CPU on the client threads, at a host load of 187. Clients' latency meanwhile was not measured.

@@ -13,7 +13,6 @@ use tokio::time::{sleep, timeout};
 use crate::{
     admission::{Admission, MAX_DELAY_RATIO, Permit, UPDATE_INTERVAL},
     roster::Upstreams,
-    upstream::Session,
 };
 
 /// Above the bursts of a healthy path: a stream of the largest size takes two more round trips.
@@ -106,7 +105,8 @@ impl CongestionControl {
             }
             if is_probed {
                 for session in upstreams.borrow().list_server_sessions() {
-                    path_ratios.push(get_path_ratio(&session));
+                    path_ratios
+                        .push(get_path_ratio(session.get_delay(), session.get_steady_delay()));
                     send_ratios.push(session.get_send_backlog().get_ratio());
                     session.request_probe();
                 }
@@ -126,10 +126,10 @@ fn is_backlogged(reservation: &Reservation) -> bool {
 
 /// A delay that stays above the target while the limit falls may be a longer route. The limit then
 /// falls at its fastest, until the queue drains or the minimum rate shows that there is none.
-fn get_path_ratio(session: &Session) -> f64 {
-    match session.get_steady_delay() {
+fn get_path_ratio(delay: Duration, steady_delay: Option<Duration>) -> f64 {
+    match steady_delay {
         Some(delay) if delay > TARGET_PATH_DELAY => MAX_DELAY_RATIO,
-        _ => session.get_delay().div_duration_f64(TARGET_PATH_DELAY),
+        _ => delay.div_duration_f64(TARGET_PATH_DELAY),
     }
 }
 
@@ -151,7 +151,49 @@ fn select_median(mut ratios: Vec<f64>) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
+    use crate::delay::DelayEstimate;
+
+    /// Offers 200 operations a second for a minute, on a route that has become `added_ms` longer and
+    /// has 8 ms of jitter. Returns the number of refusals in the last third.
+    async fn count_late_refusals(added_ms: u64) -> usize {
+        let (control, mut estimate) = (CongestionControl::new(), DelayEstimate::default());
+        let class = RequestClass { is_first: true, kind: RequestKind::Send };
+        let (mut permits, mut refusal_count) = (VecDeque::new(), 0);
+        for index in 0..300 {
+            let round_trip_ms = 20 + if index == 0 { 0 } else { added_ms + index % 5 * 2 };
+            estimate.start_probe();
+            tokio::time::advance(Duration::from_millis(round_trip_ms)).await;
+            estimate.finish_probe();
+            for _ in 0..2 {
+                let admitted =
+                    Vec::from_iter((0..20).filter_map(|_| control.path.admit_request(class)));
+                refusal_count += if index < 200 { 0 } else { 20 - admitted.len() };
+                permits.push_front(admitted);
+                permits.truncate(2);
+                if control.path.is_at_min_rate() {
+                    estimate.reset_base();
+                }
+                let ratio = get_path_ratio(estimate.get_delay(), estimate.get_steady_delay());
+                control.path.update_limit(ratio);
+            }
+        }
+        refusal_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn route_that_grows_beyond_the_target_causes_no_lasting_refusals() {
+        assert_eq!(count_late_refusals(260).await, 0);
+    }
+
+    /// journal/bug-reach-1.md
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the limit has settled below the demand")]
+    async fn route_that_grows_by_just_under_the_target_causes_no_lasting_refusals() {
+        assert_eq!(count_late_refusals(198).await, 0, "the limit has settled below the demand");
+    }
 
     #[test]
     fn third_of_the_servers_can_neither_raise_nor_lower_the_median() {
