@@ -50,7 +50,16 @@ struct Window {
     slice_count: usize,
     /// The slices that have been sent since the last ping.
     sent_count: usize,
+    /// When the first of those was sent.
+    first_send_time: Option<Instant>,
     silence_allowance: Duration,
+}
+
+impl Window {
+    fn record_slice(&mut self) {
+        self.sent_count += 1;
+        self.first_send_time.get_or_insert_with(Instant::now);
+    }
 }
 
 impl Default for UploadPacer {
@@ -61,6 +70,7 @@ impl Default for UploadPacer {
             window: Mutex::new(Window {
                 slice_count: INITIAL_SLICE_COUNT,
                 sent_count: 0,
+                first_send_time: None,
                 silence_allowance: Duration::ZERO,
             }),
             slice_sent: Notify::new(),
@@ -80,7 +90,7 @@ impl UploadPacer {
             self.free_slices.acquire().await.expect("the semaphore is never closed").forget();
             let slice = body.split_to(body.len() / remaining_count);
             let result = stream.send_data(slice, body.is_empty());
-            self.window.lock().sent_count += 1;
+            self.window.lock().record_slice();
             self.slice_sent.notify_one();
             if result.is_err() {
                 return;
@@ -111,6 +121,7 @@ impl UploadPacer {
         }
         self.window.lock().sent_count -= sent_count;
         let (start, max_time) = (Instant::now(), get_max_transfer_time(sent_count * SLICE_BYTES));
+        let first_send_time = self.window.lock().first_send_time.take().unwrap_or(start);
         self.window.lock().silence_allowance = max_time.min(MAX_SILENCE_ALLOWANCE);
         meter.start_upload(LINK_TIME_FACTOR * max_time);
         let mut ping = std::pin::pin!(ping);
@@ -127,7 +138,10 @@ impl UploadPacer {
         };
         meter.finish_upload();
         let target_time = TARGET_ROUND_TIME + 2 * meter.get_round_trip();
-        self.resize_window(sent_count, target_time.div_duration_f64(start.elapsed()));
+        // Slices that left during the previous round may have arrived before `start`, so the ping alone
+        // would overstate the bandwidth. Their transfer took no longer than `max_time`.
+        let round_time = first_send_time.elapsed().min(max_time).max(start.elapsed());
+        self.resize_window(sent_count, target_time.div_duration_f64(round_time));
         output
     }
 
@@ -147,5 +161,35 @@ impl UploadPacer {
             fitting_count.max(min_count).min(MAX_SLICE_COUNT).max(remaining_count).max(1);
         window.silence_allowance = Duration::ZERO;
         self.free_slices.add_permits(window.slice_count - remaining_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{io::duplex, time::sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn acknowledgement_behind_a_download_causes_no_burst_of_slices() {
+        let (near_end, _far_end) = duplex(1 << 10);
+        let (mut sender, _connection) = h2::client::handshake(near_end).await.unwrap();
+        let request = http::Request::post("https://qcf/").body(()).unwrap();
+        let (_response, mut stream) = sender.send_request(request, false).unwrap();
+        let (pacer, meter) = (UploadPacer::default(), LinkMeter::default());
+        let run_rounds = async {
+            // The slices of the second round leave during the first, so only the last is still in transit.
+            for ping_time in [Duration::from_millis(10_100), get_max_transfer_time(SLICE_BYTES)] {
+                pacer.wait_for_slices().await;
+                pacer.run_round(&meter, sleep(ping_time)).await;
+            }
+            sleep(Duration::from_millis(1)).await;
+        };
+        tokio::select! {
+            () = pacer.send_body(&mut stream, vec![0; 1 << 20].into()) => panic!("the body has ended"),
+            () = run_rounds => {}
+        }
+        let burst_time = get_max_transfer_time(pacer.get_sent_count() * SLICE_BYTES);
+        assert!(!burst_time.is_zero() && burst_time <= MAX_SILENCE_ALLOWANCE, "{burst_time:?}");
     }
 }
