@@ -31,7 +31,7 @@ in use, the limit of 16 KiB in 2 s holds as before, and closes slow readers too.
 **Cause.** Four intakes sent their copies at once, and later polls that already waited for a permit sent more. Below 32 kbit/s a poll timed out
 during its own download, and so did the checkpoint behind it.
 
-**Fix.** Intakes that wait for the email are polled in turn. The first email without attestations cancels the other polls, until any server refuses it.
+**Fix.** Intakes that wait for the email are polled in turn. The first email cancels the other polls, until any server refuses it. One that needs attestations does so once it has f + 1 ([mime-3](bug-mime-3.md)).
 The timeout of a poll, and the wait for the next checkpoint, start again while a quarter of the time is link time. A checkpoint that fails in such a time is asked for again.
 
 | A liar | What he gains |

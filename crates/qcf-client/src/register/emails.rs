@@ -19,7 +19,7 @@ pub(super) struct Candidate {
     /// The servers that have answered it with a token.
     pub acceptance_count: usize,
     pub refusals: BTreeMap<ServerIndex, ProofError>,
-    /// Whether this session collected it as the attempt's only email, and it needs no attestation.
+    /// Whether this session collected it as the attempt's only email.
     pub is_first: bool,
 }
 

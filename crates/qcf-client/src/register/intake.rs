@@ -76,10 +76,18 @@ impl Session<'_> {
 
     /// Queues `message` for every server, with the attestations of all intake servers so far. It
     /// replaces the copies with fewer attestations, each of which would be another upload.
+    ///
+    /// An honest intake attests only a message that needs f + 1 attestations. So one that comes with an
+    /// attestation is not queued before there are that many.
     fn add_email(&self, index: ServerIndex, message: &[u8]) {
         let (attestations, message) = split_attestations(message);
         self.state.send_modify(|state| {
-            state.servers[usize::from(index)].attestation = attestations.first().copied();
+            let server = &mut state.servers[usize::from(index)];
+            (server.intake_status, server.intake_refusal) = (IntakeStatus::Received, None);
+            server.attestation = attestations.first().copied();
+            if server.attestation.is_some() && state.lacks_attestations() {
+                return;
+            }
             let attestations: Vec<_> =
                 state.servers.iter().filter_map(|server| server.attestation).collect();
             let email = prepend_attestations(&attestations, message);
@@ -89,13 +97,11 @@ impl Session<'_> {
                 queued_message == message
                     && queued_attestations.iter().all(|it| attestations.contains(it))
             };
-            let server = &mut state.servers[usize::from(index)];
-            (server.intake_status, server.intake_refusal) = (IntakeStatus::Received, None);
             let candidates = &mut state.emails.candidates;
             if candidates.iter().any(|it| *it.bytes == *email) {
                 return;
             }
-            let is_first = candidates.is_empty() && attestations.is_empty();
+            let is_first = candidates.is_empty();
             let superseded = candidates.extract_if(.., |it| is_superseded(&it.bytes));
             let acceptance_count = superseded.map(|it| it.acceptance_count).sum();
             candidates.push(Candidate { acceptance_count, is_first, ..Candidate::new(&email) });

@@ -173,10 +173,17 @@ impl State {
             || self.emails.list_viable().next().is_none()
     }
 
+    /// Returns whether some intakes have sent an attestation, but no more than f.
+    pub fn lacks_attestations(&self) -> bool {
+        let attestation_count = self.list_servers(|_, it| it.attestation.is_some()).len();
+        (1..=get_fault_limit(self.servers.len())).contains(&attestation_count)
+    }
+
     /// Returns the most common reason, so that one lying server does not hide the true one.
     pub fn get_email_refusal(&self) -> Option<ProofError> {
         let intake_refusals = self.servers.iter().filter_map(|server| server.intake_refusal);
         find_most_common(intake_refusals.chain(self.emails.list_refusals()))
+            .or(self.lacks_attestations().then_some(ProofError::MissingAttestation))
     }
 
     pub fn get_progress(&self) -> Progress {

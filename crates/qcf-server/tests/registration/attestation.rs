@@ -13,10 +13,11 @@ use mail_auth::{
     common::{crypto::Ed25519Key, headers::HeaderWriter},
     dkim::{DkimSigner, Done},
 };
-use qcf_client::register::{Event, Proof};
+use parking_lot::Mutex;
+use qcf_client::register::{Event, Proof, Register, RegisterError, RegisterOptions, Registered};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_mail::{
-    attestation::{Attestation, prepend_attestations},
+    attestation::{Attestation, prepend_attestations, split_attestations},
     outbound::{SendError, SmtpClient, SmtpConfig},
     proof::{MAX_PROOF_BYTES, ProofText},
 };
@@ -24,7 +25,7 @@ use qcf_protocol::{
     registration::{ProofError::*, Refusal, RegistrationResponse::*, Step},
     testing::TestServer,
 };
-use tokio::net::UdpSocket;
+use tokio::{net::UdpSocket, runtime::Handle, task::block_in_place, time::sleep};
 
 use crate::fixture::{Fixture, Lie, get_reporter, list_intakes};
 
@@ -187,6 +188,56 @@ async fn attestations_that_arrive_together_cost_one_upload() {
     }
     fixture.assert_keys(&fixture.register(Proof::Email, |_| {}).await.unwrap());
     assert_eq!(refusal_count.load(Relaxed), 0);
+}
+
+/// Delivers a proof to the first `intake_count` intakes, one second apart, and registers. Also returns the
+/// number of attestations in each upload.
+async fn register_with_staggered_delivery(
+    intake_count: usize,
+    proof_timeout: Duration,
+) -> (Result<Registered, RegisterError>, Vec<usize>) {
+    let (fixture, signer) = start_network(LOOPBACK_POLICY).await;
+    let attestation_counts = Arc::new(Mutex::new(Vec::new()));
+    let counts = attestation_counts.clone();
+    let record_upload: Lie = Arc::new(move |_, request, response| {
+        if let Step::RedeemEmail(email) = &request.step {
+            counts.lock().push(split_attestations(email).0.len());
+        }
+        Some(response)
+    });
+    fixture.lies.lock().extend((0..4).map(|index| (index, record_upload.clone())));
+    let on_event = |event| {
+        let Event::SendEmail(email) = event else { return };
+        let (fixture, message) = (fixture.clone(), build_signed_message(&signer, email.text, ""));
+        let deliver_first = deliver_message(&fixture, 0, &message);
+        block_in_place(|| Handle::current().block_on(deliver_first)).unwrap();
+        tokio::spawn(async move {
+            for index in 1..intake_count {
+                sleep(Duration::from_secs(1)).await;
+                deliver_message(&fixture, index, &message).await.unwrap();
+            }
+        });
+    };
+    let operation = fixture.create_core(Duration::from_secs(60)).start_operation();
+    let options = RegisterOptions { proof_timeout, ..Default::default() };
+    let result = operation.register(&get_reporter(), Proof::Email, &options, on_event).await;
+    (result, attestation_counts.lock().clone())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proof_is_uploaded_only_with_enough_attestations() {
+    let (result, attestation_counts) =
+        register_with_staggered_delivery(2, Duration::from_secs(60)).await;
+    result.unwrap();
+    assert!(attestation_counts.iter().all(|count| *count == 2), "{attestation_counts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proof_at_one_intake_reports_the_missing_attestation_without_an_upload() {
+    let (result, attestation_counts) = register_with_staggered_delivery(1, Duration::ZERO).await;
+    let error = result.err().unwrap();
+    assert!(matches!(error, RegisterError::EmailRefused(MissingAttestation)), "{error}");
+    assert_eq!(attestation_counts, [0; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
