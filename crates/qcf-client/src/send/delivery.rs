@@ -18,8 +18,8 @@ use tokio::{
 };
 
 use super::{
-    BackupStatus, Draft, OutboxEntry, PrivacyWarning, Recipient, RecordBuilder, SendOptions,
-    SendProgress, SendReport, SendStatus,
+    BackupStatus, Draft, DraftStatus, OutboxEntry, PrivacyWarning, Recipient, RecordBuilder,
+    SendOptions, SendProgress, SendReport, SendStatus,
     attempt::SendAttempt,
     backup::BackupUpload,
     content::{CheckedDraft, SealedDraft},
@@ -89,7 +89,12 @@ impl Client {
         stop: impl Future<Output = ()>,
     ) -> Result<SendReport, Error> {
         let (client, owned_draft) = (self.clone(), draft.clone());
-        let claim = crate::blocking::run_blocking(move || client.claim_draft(owned_draft));
+        let (status_sender, status) = oneshot::channel();
+        let claim = crate::blocking::run_blocking(move || {
+            // A read does not wait for a writer that has not begun its commit.
+            let _ = status_sender.send(client.profile.get_draft_status(&owned_draft.id));
+            client.claim_draft(owned_draft)
+        });
         let mut stop = pin!(maybe_done(stop));
         let claim_timeout = async {
             stop.as_mut().await;
@@ -99,6 +104,10 @@ impl Client {
             biased;
             claimed = claim => claimed?,
             () = claim_timeout => {
+                match status.await.expect("the claim sends the status first")? {
+                    None | Some(DraftStatus::Unsent(_)) => {}
+                    Some(status) => return Err(status.into_send_error().into()),
+                }
                 let address = match &draft.recipient {
                     Recipient::Address { address, .. } => Address::parse(address).ok(),
                     Recipient::SenderOf { .. } => None,

@@ -337,7 +337,7 @@ impl Transaction<'_> {
 
 impl DraftStatus {
     /// Returns why a call cannot send a draft with this status.
-    fn into_send_error(self) -> InputError {
+    pub(super) fn into_send_error(self) -> InputError {
         match self {
             Self::Unsent(_) | Self::Sending(_) => InputError::DraftBeingSent,
             Self::Sent { record_id } => InputError::DraftAlreadySent { record_id },

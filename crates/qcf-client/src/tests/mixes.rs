@@ -226,6 +226,24 @@ async fn stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stopped_send_under_a_lock_does_not_call_a_sent_draft_refused() {
+    let simulation = Simulation::new(4);
+    let (user, draft, options) =
+        (User::new(&simulation), create_draft("note"), SendOptions::default());
+    assert!(matches!(user.send_draft(&draft).await.unwrap().outcome, Outcome::Saved(_)));
+    let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
+    std::thread::spawn(move || {
+        other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
+    });
+    lock_sender.send(()).unwrap();
+    let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
+    assert!(futures::poll!(&mut send).is_pending());
+    advance(Duration::from_secs(4)).await;
+    let error = send.await.map(|report| report.outcome).unwrap_err();
+    assert!(error.to_string().contains("sent already"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_disk_failure_is_an_error() {
     for write_count in 0..4 {
         let simulation = Simulation::new(4);
