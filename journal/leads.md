@@ -140,3 +140,6 @@ All are from reading, or were seen once.
 - A false first email whose DNS lookup hangs; a repeated submit of a handover.
 - Two mixes at 256 kbit/s under 5 sends a second gave 565 saved, 380 refused and 52 unknown sends, and lost no batch. Sends that start just before a relay's overload take about 70 s.
 - A replayed mail with a valid signature can cost 250 ms of CPU on the client threads, at a host load of 187. Clients' latency meanwhile was not measured.
+- Each uploading connection sends at least 2,560 bytes a second, so two of them, as after a stalled circuit, overload a link under 41 kbit/s.
+- A lying intake's false attestation at 32 kbit/s: after the first refusal, each further attestation still replaces the upload.
+- One slow reader ended with every note but with `is_complete` false. A failed undo of a change of key on a real full disk.
