@@ -38,6 +38,7 @@ In the same set-up, 12 kills of a watch, 4 of them beside a fetch, lost or repea
 - The collection of a pending receipt reads the outbox, and waits for any commit.
 - By reading: a poll still waits if its predecessor has reached the page queue's limit or has brought a new epoch. One that starts during the commit which closes a period names that period once more, and one during the commit which ends a request's polling reads that mailbox once more.
 
-**Cost.** Each commit of a read loads the subscriptions and open requests once more. A watch of one mailbox whose commits outlast its interval now commits almost without a pause, as one of many mailboxes did, so other commands wait longer.
+**Cost.** Each commit of a read loads the subscriptions and open requests once more. The fix caused two regressions, which are fixed: [snapshot-1](bug-snapshot-1.md) and [snapshot-2](bug-snapshot-2.md).
+It also let a damaged request row fail every transaction of a reading process. Such a transaction now publishes no snapshot, and connections wait for it (`damaged_request_fails_no_write_that_does_not_read_it`).
 
 **Tests.** `tests::commit_timing` and `read::pending_downloads` in `qcf-client`. `watch_polls_while_another_process_commits` and `receipts_are_collected_while_a_commit_holds_the_profile` are expected to fail.

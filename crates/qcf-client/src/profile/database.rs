@@ -280,7 +280,7 @@ impl Database {
         let result = self.run_transaction(TransactionBehavior::Immediate, |transaction| {
             let result = body(transaction)?;
             // A commit that follows only if there are messages then publishes its snapshot at once.
-            needs_snapshot.then(|| transaction.get_snapshot()).transpose()?;
+            needs_snapshot.then(|| transaction.try_get_snapshot()).transpose()?;
             Ok(result)
         });
         self.connection.pragma_update(None, "synchronous", "EXTRA")?;

@@ -110,7 +110,7 @@ impl SnapshotSlot {
         &self,
         transaction: &Transaction,
     ) -> StorageResult<PublishedSnapshot<'_>> {
-        let snapshot = self.is_requested().then(|| transaction.get_snapshot()).transpose()?;
+        let snapshot = if self.is_requested() { transaction.try_get_snapshot()? } else { None };
         *self.snapshot.lock() = snapshot;
         Ok(PublishedSnapshot(self))
     }
@@ -129,6 +129,15 @@ impl Drop for PublishedSnapshot<'_> {
 }
 
 impl Transaction<'_> {
+    /// Returns `None` if a row is unreadable, which must fail only the calls that need that row.
+    /// Fails if the error has rolled the transaction back.
+    pub(super) fn try_get_snapshot(&self) -> StorageResult<Option<Snapshot>> {
+        match self.get_snapshot() {
+            Err(error) if self.inner.is_autocommit() => Err(error),
+            result => Ok(result.ok()),
+        }
+    }
+
     pub(super) fn get_snapshot(&self) -> StorageResult<Snapshot> {
         let rows = match self.cache.snapshot_rows.take() {
             Some(rows) => rows,

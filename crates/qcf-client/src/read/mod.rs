@@ -8,6 +8,7 @@
 
 mod admission;
 mod commit;
+mod commit_pacer;
 mod commit_planner;
 mod coverage;
 mod decryption;

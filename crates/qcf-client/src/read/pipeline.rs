@@ -17,6 +17,7 @@ use tokio::{
 use super::{
     QueuedPage,
     commit::{Commit, CommitResult, Summary, SummaryMode, Update},
+    commit_pacer::CommitPacer,
     commit_planner::{Changes, CommitPlanner},
     decryption::{BATCH_RECORDS_PER_THREAD, ProfileKeys, Trial, TriedPage},
     preview::Preview,
@@ -47,6 +48,7 @@ pub(super) struct Pipeline<'a> {
     /// It is emptied into `planner`, which has the bound.
     updates: mpsc::UnboundedReceiver<Update>,
     planner: CommitPlanner,
+    pacer: CommitPacer,
     keys: ProfileKeys,
     /// Oldest first, without those that `collection` holds.
     trials: VecDeque<Trial>,
@@ -81,6 +83,7 @@ impl<'a> Pipeline<'a> {
             listing,
             updates,
             planner: CommitPlanner::new(BATCH_RECORDS_PER_THREAD * decryptor.get_thread_count()),
+            pacer: CommitPacer::default(),
             keys: ProfileKeys::default(),
             trials: VecDeque::new(),
             collection: None,
@@ -96,8 +99,9 @@ impl<'a> Pipeline<'a> {
 
     pub async fn wait_for_event(&mut self) -> Result<PipelineEvent, Error> {
         loop {
-            self.start_tasks();
-            let commit_time = self.planner.get_commit_time().filter(|_| self.commit.is_none());
+            let pause_end = self.start_tasks();
+            let commit_time =
+                pause_end.or(self.planner.get_commit_time()).filter(|_| self.commit.is_none());
             tokio::select! {
                 biased;
                 Some(update) = self.updates.recv() => self.add_update(update),
@@ -126,7 +130,8 @@ impl<'a> Pipeline<'a> {
         self.planner.add_update(update, Instant::now());
     }
 
-    fn start_tasks(&mut self) {
+    /// Returns the end of the pause, if one defers the next commit.
+    fn start_tasks(&mut self) -> Option<Instant> {
         while let Ok(update) = self.updates.try_recv() {
             self.add_update(update);
         }
@@ -141,9 +146,16 @@ impl<'a> Pipeline<'a> {
         if self.collection.is_none() && !self.trials.is_empty() {
             self.start_collection();
         }
-        if self.commit.is_none() {
+        if self.commit.is_some() {
+            return None;
+        }
+        // A watch has confirmed the last commit's messages by now, so that write is not in the pause.
+        let is_watch = matches!(self.consumer, Consumer::Watch);
+        let pause_end = self.pacer.check_pause(Instant::now()).filter(|_| is_watch);
+        if pause_end.is_none() {
             self.start_commit();
         }
+        pause_end
     }
 
     fn start_trial(&mut self, page: Arc<QueuedPage>, update_index: Option<u64>) {
@@ -185,6 +197,7 @@ impl<'a> Pipeline<'a> {
 
     fn start_commit(&mut self) {
         let Some(changes) = self.planner.take_changes(Instant::now()) else { return };
+        self.pacer.record_commit_start(Instant::now());
         // A failed fetch returns no report, so its messages stay for the next one.
         let (summary_mode, has_report) = match self.consumer {
             Consumer::Watch => (SummaryMode::Always, true),

@@ -147,6 +147,7 @@ fn create_target(
         mailbox,
         last_period,
         previous_due_time_ms: subscription.due_time_ms,
+        pending_due_time_ms: None,
         due_delay_ms: draw_due_delay(mailbox, rng).as_millis() as u64,
     };
     let (schedule, first_period) = (network.get_schedule(), subscription.first_open_period);

@@ -41,6 +41,8 @@ pub(super) struct SessionResult {
 pub(super) struct SessionEnd {
     /// The end of the first download in each period.
     pub cursors: BTreeMap<u32, u64>,
+    /// The agreed time of the first download, if it has reached a fresh head.
+    pub checked_time_ms: Option<u64>,
     /// Whether the limit on records has ended a download.
     pub has_reached_limit: bool,
     /// Closes once the session is committed.
@@ -155,11 +157,14 @@ impl Client {
         let (stored_sender, stored) = oneshot::channel();
         let ranges = result.downloads.iter().take(1).flat_map(|it| &it.end).flat_map(|it| &it.logs);
         let cursors = ranges.map(|range| (range.log.period, range.positions.end)).collect();
+        let first_end = result.downloads.first().and_then(|it| it.end.as_ref().ok());
+        let checked_time_ms =
+            first_end.filter(|end| end.freshness == Freshness::Fresh).map(|end| end.time_ms);
         let is_limited =
             |it: &Downloaded| it.get_freshness() == Freshness::Stale && !it.is_interrupted();
         let has_reached_limit = result.downloads.iter().any(is_limited);
         session.send_update(Update::Finish(Box::new(result), stored_sender));
-        SessionEnd { cursors, has_reached_limit, stored }
+        SessionEnd { cursors, checked_time_ms, has_reached_limit, stored }
     }
 }
 

@@ -59,6 +59,8 @@ pub(crate) struct DownloadScope {
     pub last_period: u32,
     /// [`Subscription::due_time_ms`] when the download was planned.
     pub previous_due_time_ms: Option<u64>,
+    /// The due time from the same watch's last check, whose commit may have followed the plan.
+    pub pending_due_time_ms: Option<u64>,
     /// The time from the download's fresh checkpoint until the mailbox is due again.
     pub due_delay_ms: u64,
 }
@@ -94,6 +96,13 @@ impl Mailbox {
             Self::Own | Self::NoticeArchive => None,
             Self::Reply(id) => Some(id),
         }
+    }
+}
+
+impl DownloadScope {
+    /// Returns the due time that a check with a checkpoint of `time_ms` stores.
+    pub fn get_due_time_ms(&self, time_ms: u64) -> u64 {
+        time_ms.saturating_add(self.due_delay_ms)
     }
 }
 
@@ -149,7 +158,7 @@ impl Subscription {
     fn record_check(&mut self, scope: &DownloadScope, schedule: &Schedule, end: &DownloadEnd) {
         let time_ms = end.time_ms.min(schedule.get_period_end_ms(scope.last_period));
         self.checked_time_ms = self.checked_time_ms.max(Some(time_ms));
-        self.due_time_ms = Some(end.time_ms.saturating_add(scope.due_delay_ms));
+        self.due_time_ms = Some(scope.get_due_time_ms(end.time_ms));
         self.is_unfinished = false;
         for period in end.logs.iter().map(|range| range.log.period) {
             if period == self.first_open_period
@@ -162,7 +171,8 @@ impl Subscription {
 
     /// A check that a concurrent call has made since `scope` was planned stays valid.
     fn record_failure(&mut self, scope: &DownloadScope) {
-        if self.due_time_ms.is_none() || self.due_time_ms == scope.previous_due_time_ms {
+        if [None, scope.previous_due_time_ms, scope.pending_due_time_ms].contains(&self.due_time_ms)
+        {
             (self.due_time_ms, self.is_unfinished) = (None, true);
         }
     }

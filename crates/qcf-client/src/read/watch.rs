@@ -147,6 +147,7 @@ impl Client {
     ) -> Result<Mailbox, Error> {
         let mut rng = self.core.create_schedule_rng();
         let (mut poll_time, mut pending_downloads) = (Instant::now(), PendingDownloads::default());
+        let mut pending_due_time_ms = None;
         loop {
             if !std::mem::take(&mut starts_at_once) {
                 // Each time follows from the one before, and not from the end of the last download,
@@ -177,12 +178,17 @@ impl Client {
                 continue;
             };
             let deadline = Instant::now() + MAX_CALL_DURATION;
+            plan.targets[0].scope.pending_due_time_ms = pending_due_time_ms;
+            let scope = plan.targets[0].scope;
             let FetchPlan { periods, cursors, .. } = &mut plan.targets[0].fetch_plan;
             pending_downloads.advance_cursors(*periods.start(), cursors);
             let start_cursors = cursors.clone();
-            let SessionEnd { cursors: end_cursors, has_reached_limit, stored } =
+            let SessionEnd { cursors: end_cursors, checked_time_ms, has_reached_limit, stored } =
                 self.run_session(plan, deadline, &admission, &watch.updates, drop).await;
             watch.poll_admission.lock().finish_poll(admission);
+            if let Some(time_ms) = checked_time_ms {
+                pending_due_time_ms = Some(scope.get_due_time_ms(time_ms));
+            }
             if has_reached_limit || mean_interval.is_zero() {
                 // The next allowance needs this download's backlog, and nothing else paces the polls.
                 let _ = stored.await;

@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
     task::spawn_blocking,
-    time::{advance, sleep, timeout},
+    time::{Instant, advance, sleep, timeout},
 };
 
 use super::{
-    simulation::Simulation,
+    simulation::{Behavior, Simulation},
     user::{User, create_draft, get_ada, get_bob},
 };
 use crate::{
@@ -141,6 +141,54 @@ async fn watch_polls_while_a_commit_holds_the_profile() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn failed_poll_invalidates_the_uncommitted_check_of_its_predecessor() {
+    let simulation = Simulation::new(4);
+    let reporter = User::register(&simulation, &get_ada());
+    let complete_flags = Mutex::new(Vec::new());
+    let on_event = |event| {
+        if let WatchEvent::Unreachable(..) = event {
+            let completeness = reporter.get_profile().get_completeness().unwrap();
+            complete_flags.lock().push(completeness.is_complete());
+        }
+    };
+    let test = async {
+        let commit = start_commit(reporter.get_profile(), Committer::ThisProcess).await;
+        for behavior in [Behavior::Honest, Behavior::Dead] {
+            simulation.set_all(behavior);
+            assert!(wait_for_operations(&simulation, 4, WAIT_TIMEOUT).await);
+        }
+        drop(commit);
+        sleep(10 * MEAN_INTERVAL).await;
+    };
+    run_during_watch(&reporter, on_event, test).await;
+    let complete_flags = complete_flags.lock();
+    assert!(!complete_flags.is_empty() && !complete_flags.contains(&true), "{complete_flags:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_leaves_the_lock_to_other_processes_after_a_slow_commit() {
+    let simulation = Simulation::new(4);
+    let reporter = User::register(&simulation, &get_ada());
+    let report_times = Mutex::new(Vec::new());
+    let test = async {
+        // The watch's next commit lasts as long as this one, and further polls end meanwhile.
+        let commit = start_commit(reporter.get_profile(), Committer::ThisProcess).await;
+        assert!(wait_for_operations(&simulation, 3, WAIT_TIMEOUT).await);
+        let end_time = Instant::now() + MEAN_INTERVAL;
+        assert!(wait_until(WAIT_TIMEOUT, || Instant::now() >= end_time).await);
+        assert!(wait_for_operations(&simulation, 3, WAIT_TIMEOUT).await);
+        report_times.lock().clear();
+        drop(commit);
+        sleep(MEAN_INTERVAL).await;
+    };
+    run_during_watch(&reporter, |_| report_times.lock().push(Instant::now()), test).await;
+    let report_times = report_times.lock();
+    // Another process tries the lock every 100 ms.
+    let pause = report_times[1] - report_times[0];
+    assert!((200..500).contains(&pause.as_millis()), "{pause:?}");
+}
+
 /// journal/bug-store-2.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no poll has started")]
@@ -224,4 +272,20 @@ async fn plan_during_a_commit_fails_once_another_process_has_set_a_proxy() {
     let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
     let Err(Error::Profile(error)) = source.fetch(&Default::default()).await else { panic!() };
     assert!(matches!(error.kind, ProfileErrorKind::ProxyRequired), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_request_fails_no_write_that_does_not_read_it() {
+    let simulation = Simulation::new(4);
+    let (source, _snapshots) = prepare_source(&simulation).await;
+    let connection = rusqlite::Connection::open(source.directory.path().join("profile.db"));
+    let statement = "UPDATE entry SET value = zeroblob(length(value)) WHERE kind = 'request'";
+    assert_eq!(connection.unwrap().execute(statement, []).unwrap(), 1);
+    let profile = source.get_profile();
+    profile.set_proxy_address(Some("127.0.0.1:9")).unwrap();
+    profile.write_repeatable(|_| Ok(())).unwrap();
+    assert!(profile.get_proxy_address().unwrap().is_some());
+    assert!(
+        profile.get_snapshot().is_err_and(|it| matches!(it.kind, ProfileErrorKind::Damaged(_)))
+    );
 }
