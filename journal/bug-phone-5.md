@@ -14,3 +14,6 @@ One that starts after the wipe creates a profile, as any first command does. In 
 **Cost.** A wipe waits up to 5 s, and then goes on without the lock. It takes none on systems other than Linux and Android. There, and beside a process that is stopped in a commit, rows can still be written over the zeros.
 
 **Tests.** `wipe_waits_for_a_running_commit_and_zeroes_its_pages` and `transaction_that_never_ends_does_not_prevent_a_wipe` in `qcf-client`.
+
+**Open.** A commit that outlasts the wipe's wait still writes over the zeros. A wipe that waited or failed instead would leave the whole profile.
+`commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data` is expected to fail.

@@ -356,6 +356,21 @@ mod tests {
         });
     }
 
+    /// journal/bug-phone-5.md
+    #[test]
+    #[should_panic(expected = "the commit has written over the zeros")]
+    fn commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, hard_link) = (root.path().join("profile"), root.path().join("link"));
+        let (path, _) = create_profile(&directory);
+        fs::hard_link(&path, &hard_link).unwrap();
+        let writer = rusqlite::Connection::open(&path).unwrap();
+        writer.execute_batch("PRAGMA synchronous = OFF; BEGIN; CREATE TABLE t (c)").unwrap();
+        Profile::wipe(&directory).unwrap();
+        let _ = writer.execute_batch("COMMIT");
+        assert!(has_only_zeros(&hard_link).unwrap(), "the commit has written over the zeros");
+    }
+
     #[test]
     fn transaction_that_never_ends_does_not_prevent_a_wipe() {
         let directory = tempfile::tempdir().unwrap();
