@@ -176,7 +176,7 @@ impl Service {
                 // An exit that is down confirms no key anyway, and must get offers once it is back.
                 let status = self.call_exit(slot, None, MixRequest::Status).await;
                 if !status.as_ref().is_err_and(is_call_failure) {
-                    monitor.record_failure(slot);
+                    monitor.record_failure(&slot.exit);
                 }
             }
             rejection = match result {

@@ -3,10 +3,7 @@
 
 use std::{
     convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -28,30 +25,51 @@ const PART_SIZE: usize = InnerEnvelope::PART_LENGTH * size_of::<InnerEnvelope>()
 
 /// Follows the attempts of one transfer.
 pub(super) struct TransferMonitor<'a> {
-    is_link_blocked: &'a AtomicBool,
+    link: &'a ExitLink,
     /// Of the first failure since the last progress.
     failure_time: Option<Instant>,
+    /// Whether it counts in the link's `stalled_transfer_count`.
+    is_stalled: bool,
 }
 
 impl<'a> TransferMonitor<'a> {
     pub fn new(link: &'a ExitLink) -> Self {
-        Self { is_link_blocked: &link.is_blocked, failure_time: None }
+        Self { link, failure_time: None, is_stalled: false }
     }
 
-    /// Another transfer's progress unblocks nothing, since its parts may be smaller.
+    /// Only the last stalled transfer unblocks the link. Another's parts may be smaller, or go in the
+    /// other direction.
     pub fn record_progress(&mut self) {
-        if self.failure_time.take().is_some() {
-            self.is_link_blocked.store(false, Relaxed);
+        self.failure_time = None;
+        if self.end_stall() {
+            self.link.is_blocked.store(false, Relaxed);
         }
     }
 
     /// For a failed part, after which the exit has answered a small call.
-    pub fn record_failure(&mut self, slot: &Slot) {
-        if self.failure_time.get_or_insert_with(Instant::now).elapsed() >= FAILURE_DURATION
-            && !self.is_link_blocked.swap(true, Relaxed)
-        {
-            tracing::error!(exit = %slot.exit, "the link to an exit passes only small calls; offering no slot with it");
+    pub fn record_failure(&mut self, exit: &PublicKey) {
+        if self.failure_time.get_or_insert_with(Instant::now).elapsed() < FAILURE_DURATION {
+            return;
         }
+        if !std::mem::replace(&mut self.is_stalled, true) {
+            self.link.stalled_transfer_count.fetch_add(1, Relaxed);
+        }
+        if !self.link.is_blocked.swap(true, Relaxed) {
+            tracing::error!(%exit, "the link to an exit passes only small calls; offering no slot with it");
+        }
+    }
+
+    /// Returns whether this was the link's last stalled transfer.
+    fn end_stall(&mut self) -> bool {
+        std::mem::take(&mut self.is_stalled)
+            && self.link.stalled_transfer_count.fetch_sub(1, Relaxed) == 1
+    }
+}
+
+/// A transfer that ends without progress leaves the link to [`Service::probe_blocked_links`].
+impl Drop for TransferMonitor<'_> {
+    fn drop(&mut self) {
+        self.end_stall();
     }
 }
 
@@ -85,5 +103,31 @@ impl Service {
             let idle = self.list_blocked_links().into_iter().filter(|(_, link)| link.is_idle());
             join_all(idle.map(probe_link)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::testing::create_mix_key;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn link_stays_blocked_until_every_stalled_transfer_has_moved() {
+        let (link, exit) =
+            (ExitLink::new(Duration::from_millis(100)), create_mix_key(0).get_public_key());
+        let mut stalled = [(); 2].map(|()| TransferMonitor::new(&link));
+        for _ in 0..2 {
+            stalled.iter_mut().for_each(|monitor| monitor.record_failure(&exit));
+            tokio::time::advance(FAILURE_DURATION).await;
+        }
+        let mut later = TransferMonitor::new(&link);
+        later.record_failure(&exit);
+        later.record_progress();
+        for monitor in &mut stalled {
+            assert!(link.is_blocked.load(Relaxed));
+            monitor.record_progress();
+        }
+        assert!(!link.is_blocked.load(Relaxed));
     }
 }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize},
+    },
     time::Duration,
 };
 
@@ -35,6 +38,8 @@ pub(super) struct ExitLink {
     pub slots: Semaphore,
     /// Whether the link passes only small calls.
     pub is_blocked: AtomicBool,
+    /// The running transfers that have blocked the link, and moved no part since.
+    pub stalled_transfer_count: AtomicUsize,
     batch_parts: LinkWindow,
     answer_parts: LinkWindow,
 }
@@ -67,7 +72,13 @@ impl ExitLink {
         };
         let [batch_parts, answer_parts] = [limits; 2].map(LinkWindow::new);
         let (slots, is_blocked) = (Semaphore::new(MAX_DELIVERY_COUNT), AtomicBool::new(false));
-        Self { slots, is_blocked, batch_parts, answer_parts }
+        Self {
+            slots,
+            is_blocked,
+            stalled_transfer_count: AtomicUsize::new(0),
+            batch_parts,
+            answer_parts,
+        }
     }
 
     /// Returns whether no delivery is running.
