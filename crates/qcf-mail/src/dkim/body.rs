@@ -1,8 +1,12 @@
-//! Checks that the first text of a message is the proof. Later parts are ignored.
+//! Checks that the first text of a message is the proof. Later parts may hold any text but a ticket
+//! number.
 
 use mail_auth::{common::headers::Writable, dkim::Canonicalization};
 use mail_parser::decoders::html::html_to_text;
-use mailparse::{MailHeader, MailHeaderMap, parse_content_type, parse_headers, parse_mail};
+use mailparse::{
+    MailHeader, MailHeaderMap, ParsedContentType, ParsedMail, parse_content_type, parse_headers,
+    parse_mail,
+};
 
 use super::{
     signed_data::extract_signed_content,
@@ -57,26 +61,32 @@ pub(super) fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
     Some(message)
 }
 
-/// Returns the first part of `entity`, if that is text and hides no ticket number.
+/// Returns the first part of `entity`, if that is text, hides no ticket number, and no later part has one.
 fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
     let leaf = find_first_leaf(entity)?;
     let part = parse_mail(leaf).ok()?;
-    let encoded_body = &leaf[parse_headers(leaf).ok()?.1..];
     // A responder may close a stranger's multipart, with a line of dashes or his name.
     let is_multipart = leaf.len() < entity.len();
     if is_multipart && has_hidden_ticket_number(&entity[parse_headers(entity).ok()?.1..]) {
         return None;
     }
-    let is_text = part.ctype.mimetype.starts_with("text/");
-    if is_text
-        && (has_hidden_ticket_number(encoded_body)
-            || has_hidden_ticket_number(&part.get_body_raw().ok()?))
-    {
-        return None;
+    let mut leaves = Vec::new();
+    collect_leaves(entity, MAX_MULTIPART_DEPTH, &mut leaves)?;
+    for later_leaf in leaves.iter().skip(1) {
+        let part = parse_mail(later_leaf).ok()?;
+        if part.ctype.mimetype.starts_with("text/") && has_ticket_number(&decode_text_part(&part)?)
+        {
+            return None;
+        }
     }
     match part.ctype.mimetype.as_str() {
-        "text/plain" => Some(skip_cleartext_header(&part.get_body().ok()?).to_owned()),
-        "text/html" => Some(remove_markup(&part.get_body().ok()?)),
+        "text/plain" | "text/html"
+            if has_hidden_ticket_number(&leaf[parse_headers(leaf).ok()?.1..]) =>
+        {
+            None
+        }
+        "text/plain" => Some(skip_cleartext_header(&decode_text_part(&part)?).to_owned()),
+        "text/html" => decode_text_part(&part),
         "application/pkcs7-mime" | "application/x-pkcs7-mime" if opens_signed_data => {
             find_first_text(&extract_signed_content(&part.get_body_raw().ok()?)?, false)
         }
@@ -84,30 +94,69 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
     }
 }
 
+/// Returns the displayed text of `part`, or `None` if it is undecodable or its source has a ticket number.
+fn decode_text_part(part: &ParsedMail) -> Option<String> {
+    if has_hidden_ticket_number(&part.get_body_raw().ok()?) {
+        return None;
+    }
+    let text = part.get_body().ok()?;
+    Some(if part.ctype.mimetype == "text/html" { remove_markup(&text) } else { text })
+}
+
 /// Returns the first entity that is no multipart. The library would parse every part, and read the
 /// input again at each level.
 pub(super) fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
     for _ in 0..=MAX_MULTIPART_DEPTH {
-        let (headers, body_offset) = parse_headers(entity).ok()?;
-        let decoded_headers = ["Content-Type", "Content-Transfer-Encoding"]
-            .map(|name| headers.get_first_header(name));
-        let is_oversized =
-            |header: &&MailHeader| header.get_value_raw().len() > MAX_DECODED_HEADER_BYTES;
-        if decoded_headers.iter().flatten().any(is_oversized) {
-            return None;
-        }
-        let content_type =
-            parse_content_type(&decoded_headers[0].map_or_else(String::new, MailHeader::get_value));
+        let (content_type, body) = split_entity(entity)?;
         entity = match content_type.mimetype.strip_prefix("multipart") {
             None => return Some(entity),
             // Its parts are attached messages by default.
             Some("/digest") => return None,
-            Some(_) => {
-                find_first_part(&entity[body_offset..], content_type.params.get("boundary")?)?
-            }
+            Some(_) => find_first_part(body, content_type.params.get("boundary")?)?,
         };
     }
     None
+}
+
+/// Appends each entity that is no multipart to `leaves`. Fails if one is malformed, or lies below
+/// more than `max_depth` multiparts. The library would decode headers of any size, on 100 levels.
+fn collect_leaves<'a>(
+    entity: &'a [u8],
+    max_depth: usize,
+    leaves: &mut Vec<&'a [u8]>,
+) -> Option<()> {
+    let (content_type, body) = split_entity(entity)?;
+    if !content_type.mimetype.starts_with("multipart") {
+        leaves.push(entity);
+        return Some(());
+    }
+    let delimiter = format!("--{}", content_type.params.get("boundary")?).into_bytes();
+    let mut rest = split_at_line(body, &delimiter).1;
+    // A closing delimiter does not end the search, since it may be in a stranger's text.
+    while let Some(line_size) = rest.iter().position(|&byte| byte == b'\n') {
+        let is_closing =
+            rest[..=line_size].strip_prefix(&delimiter[..])?.trim_ascii_end().ends_with(b"--");
+        let (part, next) = split_at_line(&rest[line_size + 1..], &delimiter);
+        if !is_closing {
+            collect_leaves(part, max_depth.checked_sub(1)?, leaves)?;
+        }
+        rest = next;
+    }
+    Some(())
+}
+
+/// Returns the type and the body of `entity`, unless a MIME header exceeds [`MAX_DECODED_HEADER_BYTES`].
+fn split_entity(entity: &[u8]) -> Option<(ParsedContentType, &[u8])> {
+    let (headers, body_offset) = parse_headers(entity).ok()?;
+    let decoded_headers =
+        ["Content-Type", "Content-Transfer-Encoding"].map(|name| headers.get_first_header(name));
+    let is_oversized =
+        |header: &&MailHeader| header.get_value_raw().len() > MAX_DECODED_HEADER_BYTES;
+    if decoded_headers.iter().flatten().any(is_oversized) {
+        return None;
+    }
+    let content_type = decoded_headers[0].map_or_else(String::new, MailHeader::get_value);
+    Some((parse_content_type(&content_type), &entity[body_offset..]))
 }
 
 /// The MIME headers may be unsigned. Another type, charset or encoding could then move a responder's

@@ -75,6 +75,18 @@ async fn no_message_takes_long_to_verify() {
     let innermost = format!("\r\n{body}{}", "Σ".repeat(115_000));
     let wrap = |entity: String, depth| build_multipart(&format!("a{depth}"), "", &[&entity]);
     messages.push(replace_entity(&(0..8).fold(innermost, wrap)));
+    let first_part = format!("\r\n{body}");
+    let long_type = format!("Content-Type: text/plain;{}\r\n\r\n", build_words(2000));
+    for (part, count) in
+        [("", 18_000), ("Content-Type:text/html\r\n\r\n&", 5000), (&long_type, 110)]
+    {
+        let parts = [vec![first_part.as_str()], vec![part; count]].concat();
+        messages.push(replace_entity(&build_multipart("a", "", &parts)));
+    }
+    for text in ["\n".repeat(240_000), "case is ".repeat(30_000), "<&#".repeat(80_000)] {
+        let part = (0..7).fold(format!("Content-Type: text/html\r\n\r\n{text}"), wrap);
+        messages.push(replace_entity(&build_multipart("b", "", &[&first_part, &part])));
+    }
     let mut slow_messages = Vec::new();
     for (index, message) in messages.iter().enumerate() {
         assert!(message.len() <= MAX_INTAKE_BYTES, "message {index} is refused for its size");

@@ -171,15 +171,64 @@ async fn ticket_number_after_a_hyphen_or_a_bracket_is_refused() {
     }
 }
 
-/// journal/bug-charset-2.md
 #[tokio::test]
-#[should_panic(expected = "later parts are searched undecoded")]
 async fn ticket_number_in_an_encoded_later_part_is_refused() {
     let fixture = Fixture::start().await;
-    let parts = [PROOF.get_body(), "Ticket #4711".into()].map(|it| build_part("text/plain", &it));
-    let entity = build_multipart("mixed", "", &[&parts[0], &parts[1]]);
-    let signed = fixture.sign_as_provider(ICLOUD_HEADERS, &replace_entity(&entity));
-    assert!(fixture.get_refusal(&signed).await.is_some(), "later parts are searched undecoded");
+    let [proof, ticket] =
+        [&PROOF.get_body(), "Ticket #4711"].map(|it| build_part("text/plain", it));
+    let logo = build_part("image/png", "logo");
+    let utf16 = Vec::from_iter("Ticket #4711".encode_utf16().flat_map(u16::to_le_bytes));
+    let nest = |entity: String, depth| build_multipart(&format!("a{depth}"), "", &[&entity]);
+    let later_parts = [
+        format!("{QUOTED_PRINTABLE}\r\n\r\nTicket =234711"),
+        format!("{HTML}\r\n\r\nTicket&nbsp;#4711"),
+        build_part("text/html", "<p>&#67;ase <b>ID:</b> 7</p>"),
+        build_part("text/html", "<!-- Ticket #4711"),
+        build_part("text/plain; charset=utf-16le", &utf16),
+        build_multipart("related", "", &[&logo, &ticket]),
+        // The stranger's text closes the multipart, or the inner boundary extends the outer one.
+        format!("\r\nText\r\n--_mixed_--\r\n--_mixed_\r\n{ticket}"),
+        build_multipart("mixed_alternative", "", &[&logo, &ticket]),
+        // Parts that the verifier does not decode.
+        format!("{ticket}!"),
+        format!("Content-Type: text/plain; name={}\r\n{ticket}", "x".repeat(2048)),
+        (0..20).fold(ticket.clone(), nest),
+        ticket,
+    ];
+    let mut accepted_parts = Vec::new();
+    for part in &later_parts {
+        let inner = build_multipart("mixed", "", &[&proof, &logo, part]);
+        for entity in
+            [build_multipart("signed", "", &[&inner, &logo]), build_opaque_signature(&inner), inner]
+        {
+            let signed = fixture.sign_as_provider(ICLOUD_HEADERS, &replace_entity(&entity));
+            if fixture.get_refusal(&signed).await != Some(AlteredText) {
+                accepted_parts.push(part);
+            }
+        }
+    }
+    assert_eq!(accepted_parts, [""; 0]);
+}
+
+#[tokio::test]
+async fn later_parts_without_a_ticket_number_are_accepted() {
+    let fixture = Fixture::start().await;
+    let proof = build_part("text/plain", &PROOF.get_body());
+    let footer =
+        build_part("text/html", "<p style=\"color: #123456\">Suite&#160;#123, the #1 daily</p>");
+    // The bytes of an image are no text.
+    let logo = build_part("image/png", "Ticket #4711");
+    for part in [
+        build_multipart("related", "Preamble", &[&footer, &logo]) + " Epilogue",
+        build_multipart("mixed_related", "", &[&footer, &logo]),
+        build_multipart("related", "", &[logo.as_str(); 200]),
+        build_part("text/plain; charset=unknown", b"\xff"),
+        String::new(),
+    ] {
+        let entity = build_multipart("mixed", "", &[&proof, &part]);
+        let signed = fixture.sign_as_provider(ICLOUD_HEADERS, &replace_entity(&entity));
+        assert_eq!(needs_attestation(&fixture, &signed).await, Ok(false), "{part}");
+    }
 }
 
 #[tokio::test]
