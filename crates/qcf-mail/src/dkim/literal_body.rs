@@ -2,7 +2,10 @@
 //!
 //! Whoever holds a responder's mail can change those headers if they are unsigned, and so move the
 //! responder's words into a comment, a tag, a preamble or a part's headers. Honest mail has words there
-//! too. So only syntax from closed lists is skipped here, and any other mail needs attestations.
+//! too. So only syntax from closed lists and copies of signed headers are skipped here, and any other
+//! mail needs attestations.
+
+use std::collections::HashSet;
 
 use encoding_rs::{Encoding, mem::decode_latin1};
 use mailparse::{ParsedMail, body::Body, parse_headers, parse_mail};
@@ -10,12 +13,14 @@ use mailparse::{ParsedMail, body::Body, parse_headers, parse_mail};
 use super::{
     Coverage,
     body::{begins_with_proof, canonicalize_body, find_first_leaf, skip_cleartext_header},
+    contains_name,
     decodings::has_ticket_number_in_any_decoding,
+    headers::Headers,
 };
 use crate::proof::ProofText;
 
 /// The preambles, part headers and header parameters without a variable, in lower case and unquoted.
-const MIME_PHRASES: [&str; 22] = [
+const MIME_PHRASES: [&str; 24] = [
     "",
     "this is a multi-part message in mime format.",
     "this is a multipart message in mime format.",
@@ -36,13 +41,16 @@ const MIME_PHRASES: [&str; 22] = [
     "format=fixed",
     "delsp=yes",
     "delsp=no",
+    "protected-headers=v1",
+    "hp=clear",
     "type=text/html",
     "type=multipart/alternative",
 ];
 /// The lower-case HTML without a variable that precedes or divides a proof.
-const HTML_TOKENS: [&str; 17] = [
+const HTML_TOKENS: [&str; 18] = [
     "<!doctype html>",
     "<html>",
+    "<html class=\"apple-mail-supports-explicit-dark-mode\">",
     "<head>",
     "<meta http-equiv=\"content-type\" content=\"text/html; charset=utf-8\">",
     "</head>",
@@ -67,16 +75,17 @@ const MIN_RANDOM_SIZE: usize = 24;
 const OUTLOOK_BOUNDARY: &str = "----=_nextpart_###_####_########.########";
 
 /// Returns the coverage with which no unsigned header can hide a responder's words in `raw_message`.
-/// `domain` is the author's.
+/// `signed_names` is the signature's `h=` tag, and `domain` is the author's.
 pub(super) fn get_required_coverage(
     raw_message: &[u8],
+    signed_names: &[String],
     proof: &ProofText,
     domain: &str,
 ) -> Coverage {
     let message = canonicalize_body(raw_message).unwrap_or_default();
     match split_body(&message) {
         Some((body, framing, leaf))
-            if is_standard_framing(framing)
+            if is_standard_framing(&remove_protected_headers(framing, &message, signed_names))
                 && read_literally(&leaf)
                     .is_some_and(|it| begins_with_proof(&it, proof, domain))
                 && !has_ticket_number_in_any_decoding(body, proof) =>
@@ -95,6 +104,28 @@ fn split_body(message: &[u8]) -> Option<(&[u8], &[u8], ParsedMail<'_>)> {
     let leaf_offset = leaf.as_ptr().addr() - message.as_ptr().addr();
     let framing = message.get(body_offset..leaf_offset + parse_headers(leaf).ok()?.1)?;
     Some((&message[body_offset..], framing, parse_mail(leaf).ok()?))
+}
+
+/// Removes the copies of `message`'s signed headers, which an OpenPGP container has in its first part.
+/// A responder may write a line such as `Subject:` itself, so one copy must be the Message-ID, which a
+/// stranger does not know when he writes his text.
+fn remove_protected_headers(framing: &[u8], message: &[u8], signed_names: &[String]) -> Vec<u8> {
+    let normalize = |header: &[u8]| -> Vec<u8> {
+        header.iter().filter(|it| !it.is_ascii_whitespace()).map(u8::to_ascii_lowercase).collect()
+    };
+    let headers = Headers::parse(message).ok();
+    let get_header = |name: &str| {
+        let value = headers.as_ref()?.get_value(name)?;
+        Some(normalize(&[name.as_bytes(), b":", value].concat()))
+    };
+    let lines = framing.chunk_by(|byte, next| *byte != b'\n' || b" \t".contains(next));
+    let id = get_header("message-id").filter(|_| contains_name(signed_names, b"message-id"));
+    if !id.is_some_and(|id| lines.clone().any(|line| normalize(line) == id)) {
+        return framing.to_vec();
+    }
+    let names: HashSet<_> = signed_names.iter().map(|name| name.to_ascii_lowercase()).collect();
+    let signed_headers: HashSet<_> = names.iter().filter_map(|name| get_header(name)).collect();
+    lines.filter(|line| !signed_headers.contains(&normalize(line))).flatten().copied().collect()
 }
 
 fn is_standard_framing(framing: &[u8]) -> bool {

@@ -100,7 +100,8 @@ impl Verifier {
             return Err(ProofError::UnlistedDomain);
         }
         let domain = address.get_domain();
-        let (message, coverage) = self.verify_any_signature(raw_message, domain).await?;
+        let (message, signed_names) = self.verify_any_signature(raw_message, domain).await?;
+        let coverage = get_coverage(&signed_names);
         if message.len() > MAX_PROOF_BYTES {
             return Err(ProofError::TooLarge);
         }
@@ -108,22 +109,22 @@ impl Verifier {
             digest: text.digest,
             date_s: parse_date_s(&message),
             needs_attestation: coverage < Coverage::TransferEncoding
-                && coverage < get_required_coverage(&message, &text, domain),
+                && coverage < get_required_coverage(&message, &signed_names, &text, domain),
             address,
             message,
         })
     }
 
     /// Returns the signed part of the message if a signature of `domain` is acceptable, and
-    /// that signature's coverage.
+    /// the header names that it covers.
     async fn verify_any_signature(
         &self,
         raw: &[u8],
         domain: &str,
-    ) -> Result<(Vec<u8>, Coverage), ProofError> {
+    ) -> Result<(Vec<u8>, Vec<String>), ProofError> {
         let mut message = parse_signed_message(raw).ok_or(ProofError::MalformedMessage)?;
         let mut signatures = std::mem::take(&mut message.dkim_headers);
-        signatures.sort_by_key(|header| Reverse(get_coverage(&header.header)));
+        signatures.sort_by_key(|header| Reverse(get_coverage(&header.header.h)));
         let mut refusal = match (signatures.is_empty(), message.has_dkim_errors) {
             (true, false) => ProofError::MissingSignature,
             (true, true) => ProofError::InvalidSignature,
@@ -136,10 +137,10 @@ impl Verifier {
         for mut header in aligned.take(MAX_SIGNATURES) {
             // Failure reports and third-party signatures would query further DNS names.
             (header.header.r, header.header.atps) = (false, None);
-            let coverage = get_coverage(&header.header);
+            let signed_names = header.header.h.clone();
             message.dkim_headers = vec![header];
             match self.verify_signature(&message).await {
-                Ok(()) => return Ok((remove_unsigned_headers(&message), coverage)),
+                Ok(()) => return Ok((remove_unsigned_headers(&message), signed_names)),
                 Err(error) if !refusal.is_temporary() => refusal = error,
                 Err(_) => {}
             }
@@ -247,9 +248,9 @@ fn parse_date_s(message: &[u8]) -> Option<i64> {
     Some(MessageStream::new(value).parse_date().as_datetime()?.to_timestamp())
 }
 
-fn get_coverage(signature: &Signature) -> Coverage {
+fn get_coverage(signed_names: &[String]) -> Coverage {
     let names = ["to", "content-type", "content-transfer-encoding"];
-    match names.map(|name| contains_name(&signature.h, name.as_bytes())) {
+    match names.map(|name| contains_name(signed_names, name.as_bytes())) {
         [false, ..] => Coverage::Subject,
         [true, false, _] => Coverage::To,
         [true, true, false] => Coverage::ContentType,

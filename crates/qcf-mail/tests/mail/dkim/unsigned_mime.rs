@@ -271,11 +271,70 @@ async fn usual_proofs_need_no_attestation() {
             "------------aBcDeFgHiJkLmNoPqRsTuVwX",
             &plain.replace("\"UTF-8\"", "UTF-8; format=flowed"),
         ),
+        apple_html.replace("<html>", "<html class=\"apple-mail-supports-explicit-dark-mode\">"),
         apple_html,
     ] {
         let signed = fixture.sign_as_provider(GMAIL_HEADERS, &replace_entity(&entity));
         assert_eq!(needs_attestation(&fixture, &signed).await, Ok(false), "{entity}");
     }
+}
+
+/// Returns a proof in Thunderbird's OpenPGP container, whose first part has `protected_headers`.
+fn build_openpgp_proof(protected_headers: &str) -> String {
+    let text = build_part("text/plain; charset=UTF-8; format=flowed", &PROOF.get_body());
+    let (header, content) = build_framing("", "------------aBcDeFgHiJkLmNoPqRsTuV02", &text);
+    let part = format!(
+        "{header};\r\n protected-headers=\"v1\"; hp=\"clear\"\r\n{protected_headers}\r\n{content}"
+    );
+    let preamble = "This is an OpenPGP/MIME signed message (RFC 4880 and 3156)\r\n";
+    let (header, content) = build_framing(preamble, "------------aBcDeFgHiJkLmNoPqRsTuV01", &part);
+    replace_entity(&format!(
+        "Message-ID: <1@news.example>\r\nUser-Agent: Thunderbird\r\n{header}\r\n\r\n{content}"
+    ))
+}
+
+#[tokio::test]
+async fn protected_headers_need_no_attestation_only_as_copies_of_signed_headers() {
+    let fixture = Fixture::start().await;
+    let (id, agent) = ("Message-ID: <1@news.example>\r\n", "User-Agent: Thunderbird\r\n");
+    let subject = format!("Subject: {}\r\n", PROOF.get_subject());
+    let copies = format!("From: ada@news.example\r\nTo: {}\r\n{id}{subject}", INTAKES.join(", "));
+    let names_with_agent = format!("{GMAIL_HEADERS}:user-agent");
+    for (names, protected_headers, added_header, expected) in [
+        (GMAIL_HEADERS, copies.clone(), "", false),
+        (&names_with_agent, format!("{agent}{copies}"), "", false),
+        // The holder of a response can set an unsigned header, or one more instance, to the robot's words.
+        (GMAIL_HEADERS, format!("{agent}{copies}"), "", true),
+        ("From:To:Subject:Date", copies.clone(), "", true),
+        (
+            &names_with_agent,
+            format!("User-Agent: Thanks\r\n{copies}"),
+            "User-Agent: Thanks\r\n",
+            true,
+        ),
+        // A robot's line after a stranger's name, which cannot hold the robot's Message-ID.
+        (GMAIL_HEADERS, subject.clone(), "", true),
+        (GMAIL_HEADERS, copies.replace("<1@", "<2@"), "", true),
+        (GMAIL_HEADERS, format!("{copies} You wrote:\r\n"), "", true),
+        (GMAIL_HEADERS, format!("{copies}Subject: You wrote\r\n"), "", true),
+        (GMAIL_HEADERS, copies.replace("From: ada@news.example", "From: Thanks"), "", true),
+    ] {
+        let signed = fixture.sign_as_provider(names, &build_openpgp_proof(&protected_headers));
+        let result = needs_attestation(&fixture, &format!("{added_header}{signed}")).await;
+        assert_eq!(result, Ok(expected), "{names}: {protected_headers}");
+    }
+}
+
+/// journal/bug-mime-2.md
+#[tokio::test]
+#[should_panic(expected = "one intake does not suffice")]
+async fn styled_html_under_an_unsigned_content_type_needs_no_attestation() {
+    let fixture = Fixture::start().await;
+    let html =
+        format!("<style>p {{font-family: \"Times New Roman\"}}</style><p>{}", PROOF.get_body());
+    let signed =
+        fixture.sign_as_provider(GMAIL_HEADERS, &replace_body(&format!("{HTML}\r\n"), &html));
+    assert!(!needs_attestation(&fixture, &signed).await.unwrap(), "one intake does not suffice");
 }
 
 #[tokio::test]
