@@ -81,9 +81,10 @@ fn collect_codes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
 /// Scans `bytes` as text, and each run of base64 lines in it down to `depth` levels. That needs no MIME
 /// structure, which concatenated messages, an attached mbox or an appended footer break.
 fn scan_bytes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
-    // Extraction ignores the zero bytes of ASCII in UTF-16, which some editors save.
-    let text = String::from_utf8_lossy(bytes);
-    codes.extend(extract_codes(&text));
+    // Of UTF-16, which some editors save, this leaves the ASCII characters. Its byte order mark is invalid UTF-8.
+    let text = String::from_utf8_lossy(bytes).replace('\0', "");
+    let text = text.trim_start_matches(char::REPLACEMENT_CHARACTER);
+    codes.extend(extract_codes(text));
     let Some(depth) = depth.checked_sub(1) else { return };
     // A body may begin at any line of a run, and its lines need not end with a group of four digits.
     let (mut digits, mut offsets) = (Vec::new(), BTreeSet::new());

@@ -43,6 +43,24 @@ fn codes_in_base64_are_found_without_a_valid_mime_structure() {
 }
 
 #[test]
+fn encoded_codes_are_found_in_a_utf16_file() {
+    let code = build_code(0).to_text();
+    let texts = [
+        build_encoded_mail(0),
+        BASE64_MIME.encode(code.as_bytes()),
+        code.replace('-', "=2D"),
+        code.replace('-', "&#45;"),
+    ];
+    for text in texts {
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            let file =
+                Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(encode_unit));
+            assert_eq!(read_codes(&file[..]).unwrap(), [build_code(0)].into(), "{text}");
+        }
+    }
+}
+
+#[test]
 fn codes_in_base64_are_found_at_every_line_width() {
     let encoded = BASE64.encode(&build_challenge(0));
     let is_missed = |width: &usize| {
