@@ -28,7 +28,7 @@ use qcf_protocol::{
     oblivious::{KEY_PATH, MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH, STREAM_PATH},
     read::MAX_CHUNK_SIZE,
 };
-use slow_lane::SlowLane;
+pub use slow_lane::SlowLane;
 use tokio::net::TcpListener;
 
 /// Whoever seizes a running server can open the recorded requests of this long at most.
@@ -94,7 +94,7 @@ pub async fn serve_limited(
     let (keys, sends) = (KeyRing::generate(&identity_key), WaitingSends::new(round_trip));
     let gateway = Arc::new(Gateway {
         keys,
-        slow_lane: SlowLane::start()?,
+        slow_lane: SlowLane::start(slow_lane::MAX_QUEUED_COUNT)?,
         dispatcher: Dispatcher { sends: Arc::new(sends), handler },
     });
     tokio::select! {

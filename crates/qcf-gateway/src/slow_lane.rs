@@ -14,25 +14,26 @@ use tokio::{
 /// About a second of the costliest requests.
 pub(super) const MAX_QUEUED_COUNT: usize = 32;
 
-pub(super) struct SlowLane {
+/// Runs futures on a thread of its own.
+pub struct SlowLane {
     /// `None` only while this is dropped.
     runtime: Option<Runtime>,
     slots: Arc<Semaphore>,
 }
 
 impl SlowLane {
-    pub(super) fn start() -> io::Result<Self> {
+    pub fn start(max_queued_count: usize) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("qcf-slow-requests")
             .enable_all()
             .build()?;
-        Ok(Self { runtime: Some(runtime), slots: Arc::new(Semaphore::new(MAX_QUEUED_COUNT)) })
+        Ok(Self { runtime: Some(runtime), slots: Arc::new(Semaphore::new(max_queued_count)) })
     }
 
-    /// Returns `None` if [`MAX_QUEUED_COUNT`] requests wait for the thread, or `request` panics. A request that waits
+    /// Returns `None` if `max_queued_count` requests wait for the thread, or `request` panics. A request that waits
     /// for DNS or a block does not count. Dropping the future cancels `request`.
-    pub(super) async fn run<T: Send + 'static>(
+    pub async fn run<T: Send + 'static>(
         &self,
         request: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {

@@ -17,7 +17,7 @@ use mail_auth::hickory_resolver::{
 };
 use serde::{Deserialize, Serialize};
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// RFC 7208, 4.6.4.
 const SPF_TIMEOUT: Duration = Duration::from_secs(20);
 

@@ -7,13 +7,14 @@ use qcf_crypto::ed25519;
 use qcf_mail::{
     attestation::{Attestation, prepend_attestations, split_attestations},
     dkim::{ResolverSettings, VerifiedProof, Verifier},
+    dns::LOOKUP_TIMEOUT,
     inbound::Mail,
 };
 use qcf_protocol::{
     Address, Network, Rejection,
     registration::{Claim, ProofError, Refusal},
 };
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::timeout};
 
 use super::Failure;
 
@@ -53,7 +54,13 @@ impl EmailVerifier {
     ) -> Result<(), Failure> {
         let _slot = self.slots.try_acquire().map_err(|_| Rejection::Overloaded)?;
         let (attestations, message) = split_attestations(message);
-        let proof = self.verify_message(message, network).await.map_err(Refusal::Email)?;
+        // An honest intake passes on only the signature that it has verified. The lookups of several
+        // would outlast the client's call, and the client would count this server as silent.
+        let result = timeout(LOOKUP_TIMEOUT, self.verify_message(message, network)).await;
+        let result = result
+            .map_err(|_| ProofError::DnsFailure)
+            .inspect_err(|error| self.handle_failure(*error));
+        let proof = result.flatten().map_err(Refusal::Email)?;
         if proof.digest != claim.compute_digest(network).0 {
             return Err(Refusal::Email(ProofError::OtherRegistration).into());
         }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use qcf_gateway::SlowLane;
 use qcf_mail::{
     dkim::VerifiedProof,
     inbound::{self, Mail, Receiver, ServerOptions, load_tls_acceptor},
@@ -45,6 +46,8 @@ enum Verdict {
 struct IntakeReceiver<F> {
     registrar: Registrar,
     get_network: F,
+    /// A mail can take 0.1 s of CPU time or more, for which the clients' requests must not wait.
+    slow_lane: SlowLane,
 }
 
 impl Registrar {
@@ -74,7 +77,9 @@ impl Registrar {
             max_connections: self.0.limits.intake_connection_count,
             ..ServerOptions::default()
         };
-        let receiver = Arc::new(IntakeReceiver { registrar: self.clone(), get_network });
+        // Each session has one mail at most, so none is refused.
+        let slow_lane = SlowLane::start(options.max_connections)?;
+        let receiver = Arc::new(IntakeReceiver { registrar: self.clone(), get_network, slow_lane });
         let state = self.0.clone();
         let expire_entries = async move {
             while let Some(store) = &state.proof_store {
@@ -157,12 +162,23 @@ impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for Intak
     }
 
     async fn receive(&self, mail: Mail) -> Result<(), inbound::Refusal> {
-        let (state, network) = (&self.registrar.0, self.get_network()?);
+        let (registrar, network) = (self.registrar.clone(), self.get_network()?);
+        let result = self.slow_lane.run(async move { registrar.store_mail(&mail, &network).await });
+        result
+            .await
+            .unwrap_or_else(|| Err(inbound::Refusal::temporary("The mail was not verified")))
+    }
+}
+
+impl Registrar {
+    /// Verifies `mail`, and keeps the proof or the reason for its refusal.
+    async fn store_mail(&self, mail: &Mail, network: &Network) -> Result<(), inbound::Refusal> {
+        let state = &self.0;
         let store = state
             .proof_store
             .as_ref()
             .ok_or_else(|| inbound::Refusal::permanent("No intake is configured"))?;
-        match state.email_verifier.verify_mail(&mail, &network).await {
+        match state.email_verifier.verify_mail(mail, network).await {
             Ok(proof) => {
                 store.insert_proof(proof);
                 Ok(())

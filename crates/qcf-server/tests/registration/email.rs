@@ -13,6 +13,7 @@ use qcf_client::{
     register::{Event, Proof, Register, RegisterOptions},
 };
 use qcf_mail::{
+    dkim::{ResolverSettings, Verifier},
     outbound::{SmtpClient, SmtpConfig},
     proof::{MAX_PROOF_BYTES, ProofText},
 };
@@ -20,6 +21,7 @@ use qcf_protocol::{
     Address,
     registration::{CLAIM_LIFETIME_S, Claim, ProofError, Refusal, RegistrationResponse::*, Step},
 };
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{COPY_RECIPIENT, Fixture, Lie, get_reporter, list_intakes, parse_address};
@@ -170,6 +172,58 @@ async fn false_email_is_uploaded_only_until_an_honest_server_has_refused_it() {
         assert!(operation.register(&get_reporter(), Proof::Email, &options, drop).await.is_err());
         assert!(expected_counts.contains(&upload_count.load(SeqCst)), "{upload_count:?}");
     }
+}
+
+/// A later answer would count as silence, and a lying intake could make every server seem silent.
+#[tokio::test]
+async fn email_whose_key_lookups_hang_is_refused_within_the_timeout_of_a_call() {
+    let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let fixture = Fixture::start_with_name_server(4, silent_socket.local_addr().ok()).await;
+    let (claim, _) = fixture.create_claim(1);
+    let text = ProofText { digest: claim.compute_digest(&fixture.get_network()).0 };
+    let mut message = text.build_message(&claim.address, &list_intakes(), SystemTime::now());
+    for selector in 0..4 {
+        let tags = "v=1; a=rsa-sha256; d=news.example; h=from:to:subject; bh=AA==; b=AA==";
+        message.splice(..0, format!("DKIM-Signature: {tags}; s=s{selector}\r\n").into_bytes());
+    }
+    tokio::time::pause();
+    let start = Instant::now();
+    let response = fixture.call_registrar(3, &claim, Step::RedeemEmail(message)).await;
+    assert_eq!(response, Refused(Refusal::Email(ProofError::DnsFailure)));
+    assert!(start.elapsed() < Timing::default().timeout / 2, "{:?}", start.elapsed());
+}
+
+/// The intakes' sessions run on this test's thread, as they do on the threads that serve clients.
+#[tokio::test]
+async fn intake_verifies_no_mail_on_the_thread_of_its_session() {
+    let fixture = Fixture::start(4).await;
+    let (sender, intakes) = (get_reporter(), list_intakes());
+    let mut message =
+        ProofText { digest: [7; 32] }.build_message(&sender, &intakes, SystemTime::now());
+    message.extend(format!("{}\r\n", "case ".repeat(180)).repeat(240).into_bytes());
+    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let verifier =
+        Verifier::new(&ResolverSettings { name_servers: vec![fixture.sink_address] }).unwrap();
+    let client =
+        SmtpClient::new(&SmtpConfig::for_plaintext(fixture.intake_sockets[0]), "localhost")
+            .unwrap();
+    let (mut verification_time, mut session_time) = (Duration::ZERO, Duration::ZERO);
+    for _ in 0..10 {
+        let start = read_cpu_time();
+        let result = verifier
+            .verify(
+                &message,
+                &["news.example"],
+                &Vec::from_iter(intakes.iter().map(Address::as_str)),
+            )
+            .await;
+        assert_eq!(result.err(), Some(ProofError::MissingSignature));
+        let middle = read_cpu_time();
+        client.send(&sender, &intakes[0], &message).await.unwrap_err();
+        verification_time += middle - start;
+        session_time += read_cpu_time() - middle;
+    }
+    assert!(session_time < verification_time / 2, "{session_time:?} of {verification_time:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
