@@ -67,6 +67,9 @@ pub(super) struct Database {
     connection: Connection,
     /// That of the file that `connection` has open. `None` for a profile in memory.
     file_id: Option<FileId>,
+    /// Follows `connection`, so that it is dropped after the last write. `None` for a profile in memory.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    wipe_guard: Option<super::wipe::WipeGuard>,
     cipher: Cipher,
     cache: Cache,
     pub snapshot_slot: Arc<SnapshotSlot>,
@@ -109,6 +112,8 @@ impl Database {
         // A restored copy may be in a directory of any mode. It must open even if that mode stays.
         let _ = restrict_directory(directory);
         let file_id = read_file_id(&path)?;
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        let wipe_guard = super::wipe::WipeGuard::open(&path);
         let connection = connect(&path, file_id)?;
         let (version, header) = read_format_version(&connection)
             .and_then(|version| Ok((version, read_header(&connection)?)))
@@ -120,6 +125,8 @@ impl Database {
         };
         let mut database = Self::new(std::path::absolute(directory)?, connection, cipher);
         database.file_id = file_id;
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        database.wipe_guard.replace(wipe_guard);
         if version < FORMAT_VERSION {
             database.upgrade_format().map_err(|kind| match kind {
                 ProfileErrorKind::Io(error) => add_context(error, format_args!(
@@ -129,6 +136,7 @@ impl Database {
             })?;
             database.normalize_layout();
         }
+        database.zero_if_wiped();
         Ok(database)
     }
 
@@ -156,6 +164,8 @@ impl Database {
             directory,
             connection,
             file_id: None,
+            #[cfg(any(target_os = "linux", target_os = "android"))]
+            wipe_guard: None,
             cipher,
             cache: Cache::default(),
             snapshot_slot: Arc::default(),
@@ -183,6 +193,12 @@ impl Database {
         }
     }
 
+    /// Call it after each use of the connection, which may have written over the zeros of a wipe.
+    pub fn zero_if_wiped(&mut self) {
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        self.wipe_guard.iter_mut().for_each(super::wipe::WipeGuard::zero_if_wiped);
+    }
+
     /// Commits if `body` succeeds. After any error but [`NotDurable`], nothing has
     /// changed.
     pub fn run_transaction<T>(
@@ -200,8 +216,7 @@ impl Database {
     /// Returns `kind`, or an I/O error in place of damage that a check of the whole file does not find,
     /// or that a failure of the disk can explain.
     pub fn confirm_damage(&mut self, kind: ProfileErrorKind) -> ProfileErrorKind {
-        // A transaction that has waited for a wipe finds zeros, or has ended its wait.
-        if let ProfileErrorKind::Damaged(_) | ProfileErrorKind::Locked = kind
+        if kind.can_result_from_wipe()
             && let Err(removed @ ProfileErrorKind::Removed) = self.check_file()
         {
             return removed;

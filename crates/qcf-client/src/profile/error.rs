@@ -60,8 +60,7 @@ pub(super) struct NotDurable;
 
 impl ProfileError {
     pub(crate) fn has_taken_effect(&self) -> bool {
-        let ProfileErrorKind::Io(error) = &self.kind else { return false };
-        error.get_ref().is_some_and(|cause| cause.is::<NotDurable>())
+        self.kind.has_cause::<NotDurable>()
     }
 
     pub(crate) fn is_io_error(&self) -> bool {
@@ -70,6 +69,15 @@ impl ProfileError {
 }
 
 impl ProfileErrorKind {
+    /// A call that overlaps a wipe finds zeros, ends its wait for the lock, or misses a file.
+    pub(super) fn can_result_from_wipe(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Locked) || self.has_cause::<rusqlite::Error>()
+    }
+
+    fn has_cause<E: std::error::Error + 'static>(&self) -> bool {
+        matches!(self, Self::Io(error) if error.get_ref().is_some_and(|cause| cause.is::<E>()))
+    }
+
     pub(super) fn from_sqlite_finding(finding: &str) -> Self {
         Self::Damaged(format!("{SQLITE_FINDING_PREFIX}{finding}"))
     }

@@ -103,8 +103,10 @@ impl Profile {
         secret: Option<ProfileSecret>,
     ) -> Result<Self, ProfileError> {
         let directory = directory.as_ref().to_path_buf();
+        let has_existed = Self::exists(&directory);
         let database = match Database::open(&directory, secret) {
-            // It has waited for a wipe. A second attempt would create a new profile.
+            // It has overlapped a wipe. A second attempt would create a new profile.
+            Err(_) if has_existed && !Self::exists(&directory) => Err(ProfileErrorKind::Removed),
             Err(ProfileErrorKind::Damaged(_) | ProfileErrorKind::Locked)
                 if !Self::exists(&directory) =>
             {
@@ -232,8 +234,17 @@ impl Profile {
         &self,
         call: impl FnOnce(&mut Database) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        let mut database = self.database.lock();
-        call(&mut database).map_err(|kind| self.describe_error(database.confirm_damage(kind)))
+        self.use_locked_database(&mut self.database.lock(), call)
+    }
+
+    fn use_locked_database<T>(
+        &self,
+        database: &mut Database,
+        call: impl FnOnce(&mut Database) -> StorageResult<T>,
+    ) -> Result<T, ProfileError> {
+        let result = call(database);
+        database.zero_if_wiped();
+        result.map_err(|kind| self.describe_error(database.confirm_damage(kind)))
     }
 
     fn describe_error(&self, kind: ProfileErrorKind) -> ProfileError {

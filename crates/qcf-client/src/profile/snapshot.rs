@@ -82,8 +82,9 @@ impl Profile {
                 return use_snapshot(snapshot).map_err(|kind| self.describe_error(kind));
             }
             if let Some(mut database) = self.database.try_lock_for(LOCK_RETRY_INTERVAL) {
-                let result = database.run_transaction(TransactionBehavior::Deferred, body);
-                return result.map_err(|kind| self.describe_error(database.confirm_damage(kind)));
+                return self.use_locked_database(&mut database, |database| {
+                    database.run_transaction(TransactionBehavior::Deferred, body)
+                });
             }
         }
     }

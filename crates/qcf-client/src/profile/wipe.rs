@@ -2,6 +2,8 @@
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod database_lock;
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod late_writes;
 
 use std::{
     collections::BTreeSet,
@@ -11,6 +13,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub(super) use self::late_writes::WipeGuard;
 use super::{
     Profile, ProfileError,
     database::{APPLICATION_ID, FILE_NAME},
@@ -53,7 +57,7 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     let link = real_directory.join(FILE_NAME);
     // A concurrent commit would write its pages over the zeros.
     #[cfg(any(target_os = "linux", target_os = "android"))]
-    let _lock = database_lock::lock_database(&link);
+    let lock = database_lock::lock_database(&link);
     let database = link.try_exists()?.then(|| link.canonicalize()).transpose()?;
     let mut paths = BTreeSet::from_iter(list_auxiliary_files(&link)?);
     if let Some(database) = &database {
@@ -79,6 +83,10 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     if fs::remove_dir(real_directory).is_ok() && directory.is_symlink() {
         let _ = fs::remove_file(directory);
     }
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    if let Some(lock) = lock.filter(|lock| !lock.is_exclusive) {
+        late_writes::mark_and_zero_file(&lock.file)?;
+    }
     Ok(())
 }
 
@@ -90,9 +98,12 @@ fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
     }
 }
 
-/// Overwrites the first page last, since it identifies the file after an interruption.
 fn overwrite_file(path: &Path) -> io::Result<()> {
-    let mut file = File::options().write(true).open(path)?;
+    overwrite_open_file(&File::options().write(true).open(path)?)
+}
+
+/// Overwrites the first page last, since it identifies the file after an interruption.
+fn overwrite_open_file(mut file: &File) -> io::Result<()> {
     let size = file.metadata()?.len();
     let first_page_size = size.min(PAGE_SIZE as u64);
     for range in [first_page_size..size, 0..first_page_size] {
@@ -356,19 +367,62 @@ mod tests {
         });
     }
 
-    /// journal/bug-phone-5.md
+    /// Runs `interrupt` within a transaction of `profile` that has changed a page.
+    #[cfg(target_os = "linux")]
+    fn write_around(profile: &Profile, interrupt: impl FnOnce()) -> Result<(), ProfileError> {
+        profile.write(|transaction| {
+            transaction.inner.execute_batch("CREATE TABLE t (c)")?;
+            interrupt();
+            Ok(())
+        })
+    }
+
+    #[cfg(target_os = "linux")]
     #[test]
-    #[should_panic(expected = "the commit has written over the zeros")]
     fn commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data() {
-        let root = tempfile::tempdir().unwrap();
-        let (directory, hard_link) = (root.path().join("profile"), root.path().join("link"));
-        let (path, _) = create_profile(&directory);
-        fs::hard_link(&path, &hard_link).unwrap();
-        let writer = rusqlite::Connection::open(&path).unwrap();
-        writer.execute_batch("PRAGMA synchronous = OFF; BEGIN; CREATE TABLE t (c)").unwrap();
-        Profile::wipe(&directory).unwrap();
-        let _ = writer.execute_batch("COMMIT");
-        assert!(has_only_zeros(&hard_link).unwrap(), "the commit has written over the zeros");
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::open(&directory, None).unwrap();
+        let file = File::open(directory.path().join(FILE_NAME)).unwrap();
+        let result = write_around(&profile, || Profile::wipe(&directory).unwrap());
+        let content = Vec::from_iter(BufReader::new(file).bytes().map(Result::unwrap));
+        assert!(content.len() > PAGE_SIZE);
+        assert!(content.iter().all(|byte| *byte == 0), "the commit has written over the zeros");
+        assert!(result.unwrap_err().to_string().contains("wiped"));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn commit_zeroes_no_file_that_was_renamed_replaced_linked_or_removed() {
+        let interruptions: [fn(&Path, &Path) -> io::Result<()>; 4] = [
+            |path, backup| fs::rename(path, backup),
+            |path, backup| fs::copy(path, backup).and_then(|_| fs::rename(backup, path)),
+            |path, backup| fs::hard_link(path, backup).and_then(|()| fs::remove_file(path)),
+            |path, _| fs::remove_file(path),
+        ];
+        for interrupt in interruptions {
+            let directory = tempfile::tempdir().unwrap();
+            let profile = Profile::open(&directory, None).unwrap();
+            let [path, backup] = [FILE_NAME, "backup"].map(|name| directory.path().join(name));
+            let (mut file, mut content) = (File::open(&path).unwrap(), Vec::new());
+            let _ = write_around(&profile, || interrupt(&path, &backup).unwrap());
+            assert!(profile.count_messages().is_err());
+            drop(profile);
+            file.read_to_end(&mut content).unwrap();
+            assert!(has_application_id(&content));
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn closing_a_profile_keeps_the_lock_of_another_in_its_process() {
+        let directory = tempfile::tempdir().unwrap();
+        let [profile, other_profile] = [(); 2].map(|()| Profile::open(&directory, None).unwrap());
+        let check_lock = || {
+            drop(other_profile);
+            let lock = database_lock::lock_database(&directory.path().join(FILE_NAME));
+            assert!(!lock.unwrap().is_exclusive);
+        };
+        write_around(&profile, check_lock).unwrap();
     }
 
     #[test]

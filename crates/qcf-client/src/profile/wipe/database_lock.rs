@@ -21,19 +21,29 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 /// could keep a writer from finishing.
 const LOCK_RANGES: [(off_t, off_t); 3] = [(0x4000_0001, 1), (0x4000_0000, 1), (0x4000_0002, 510)];
 
+pub(super) struct DatabaseLock {
+    pub file: File,
+    /// False after an error or a timeout. `file` then holds the locks that it got.
+    pub is_exclusive: bool,
+}
+
 /// Waits for the running transactions on `path`, also those of this process, and keeps others from
-/// starting until the result is dropped. After an error or a timeout, it holds the locks that it got.
-pub(super) fn lock_database(path: &Path) -> Option<File> {
+/// starting until the result is dropped.
+pub(super) fn lock_database(path: &Path) -> Option<DatabaseLock> {
     let file = path.is_file().then(|| File::options().write(true).open(path))?.ok()?;
     let deadline = Instant::now() + LOCK_TIMEOUT;
+    let mut is_exclusive = true;
     for (l_start, l_len) in LOCK_RANGES {
         let lock =
             flock { l_type: F_WRLCK as _, l_whence: SEEK_SET as _, l_start, l_len, l_pid: 0 };
-        while let Err(Errno::EAGAIN | Errno::EACCES) = fcntl(&file, FcntlArg::F_OFD_SETLK(&lock))
-            && Instant::now() < deadline
-        {
-            sleep(RETRY_INTERVAL);
-        }
+        is_exclusive &= loop {
+            match fcntl(&file, FcntlArg::F_OFD_SETLK(&lock)) {
+                Err(Errno::EAGAIN | Errno::EACCES) if Instant::now() < deadline => {
+                    sleep(RETRY_INTERVAL)
+                }
+                result => break result.is_ok(),
+            }
+        };
     }
-    Some(file)
+    Some(DatabaseLock { file, is_exclusive })
 }
