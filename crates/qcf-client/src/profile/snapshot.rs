@@ -22,6 +22,7 @@ use super::{
 use crate::{
     Core,
     read::{AgreedTime, QueueCounts, Subscription},
+    send::PendingCollection,
 };
 
 /// How long a reader waits for the database's mutex before it looks for a snapshot again.
@@ -33,6 +34,8 @@ pub(crate) struct Snapshot {
     pub rows: Arc<SnapshotRows>,
     /// That of [`Transaction::get_max_file_size`].
     pub max_file_size: u64,
+    /// Only a published snapshot has them, and only if their rows are readable.
+    pub collections: Option<Arc<[PendingCollection]>>,
 }
 
 pub(crate) struct SnapshotRows {
@@ -71,7 +74,7 @@ impl Profile {
     }
 
     /// Runs `use_snapshot` if another thread's transaction has published one, and `body` otherwise.
-    pub(super) fn read_concurrently<T>(
+    pub(crate) fn read_concurrently<T>(
         &self,
         use_snapshot: impl FnOnce(Snapshot) -> StorageResult<T>,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
@@ -111,7 +114,11 @@ impl SnapshotSlot {
         &self,
         transaction: &Transaction,
     ) -> StorageResult<PublishedSnapshot<'_>> {
-        let snapshot = if self.is_requested() { transaction.try_get_snapshot()? } else { None };
+        let mut snapshot = if self.is_requested() { transaction.try_get_snapshot()? } else { None };
+        if let Some(snapshot) = &mut snapshot {
+            let collections = transaction.list_watch_collections();
+            snapshot.collections = transaction.ignore_read_error(collections)?.map(Arc::from);
+        }
         *self.snapshot.lock() = snapshot;
         Ok(PublishedSnapshot(self))
     }
@@ -130,10 +137,14 @@ impl Drop for PublishedSnapshot<'_> {
 }
 
 impl Transaction<'_> {
+    pub(super) fn try_get_snapshot(&self) -> StorageResult<Option<Snapshot>> {
+        self.ignore_read_error(self.get_snapshot())
+    }
+
     /// Returns `None` if a row is unreadable, which must fail only the calls that need that row.
     /// Fails if the error has rolled the transaction back.
-    pub(super) fn try_get_snapshot(&self) -> StorageResult<Option<Snapshot>> {
-        match self.get_snapshot() {
+    fn ignore_read_error<T>(&self, result: StorageResult<T>) -> StorageResult<Option<T>> {
+        match result {
             Err(error) if self.inner.is_autocommit() => Err(error),
             result => Ok(result.ok()),
         }
@@ -153,6 +164,6 @@ impl Transaction<'_> {
             }),
         };
         self.cache.snapshot_rows.set(Some(rows.clone()));
-        Ok(Snapshot { rows, max_file_size: self.get_max_file_size()? })
+        Ok(Snapshot { rows, max_file_size: self.get_max_file_size()?, collections: None })
     }
 }

@@ -15,7 +15,7 @@ use super::{
     outbox::{PendingSend, SendEvent},
 };
 use crate::{
-    Client, Error, FetchReport,
+    Client, Error, FetchReport, Profile, ProfileError,
     core::{FreshCheckpoint, MAX_CALL_DURATION, get_collection_interval},
     profile::{Entry, StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
@@ -54,6 +54,15 @@ impl Entry for OverdueRequests {
     }
 }
 
+/// A record that awaits its receipt, with the reasons for which a [`Caller`] skips it.
+pub(crate) struct PendingCollection {
+    send: PendingSend,
+    /// It has had [`MAX_OVERDUE_REQUEST_COUNT`] overdue requests.
+    is_exhausted: bool,
+    /// Its own send is still running.
+    is_attended: bool,
+}
+
 /// What one turn has done with an outbox entry.
 enum TurnResult {
     /// Holds `None` for a backup, and if the entry was deleted meanwhile.
@@ -68,6 +77,17 @@ enum Caller {
     /// It asks no mix without a fresh checkpoint: an entry holds each request for an unanswered slot,
     /// which would exceed a sync's timeout.
     Sync,
+}
+
+impl Caller {
+    fn select_sends(self, collections: &[PendingCollection]) -> Vec<PendingSend> {
+        let is_selected = |collection: &&PendingCollection| match self {
+            Self::Outbox => true,
+            Self::Sync => !collection.is_exhausted,
+            Self::Watch => !collection.is_exhausted && !collection.is_attended,
+        };
+        collections.iter().filter(is_selected).map(|collection| collection.send.clone()).collect()
+    }
 }
 
 impl Client {
@@ -110,12 +130,7 @@ impl Client {
         time_budget: Option<Duration>,
         caller: Caller,
     ) -> Result<Vec<TurnResult>, Error> {
-        let entries = self.profile.run_blocking(move |profile| {
-            profile.read(|transaction| match caller {
-                Caller::Outbox => transaction.list_pending_sends(),
-                _ => transaction.drop_overdue_entries(transaction.list_pending_sends()?),
-            })
-        });
+        let entries = self.profile.run_blocking(move |it| it.list_collectable_sends(caller));
         self.run_turns(entries.await?, time_budget.unwrap_or(MAX_CALL_DURATION), caller).await
     }
 
@@ -128,13 +143,10 @@ impl Client {
         let (start, mut retry_times) = (Instant::now(), HashMap::new());
         loop {
             retry_times.retain(|_, time| *time > Instant::now());
-            let waiting_ids: Vec<_> = retry_times.keys().copied().collect();
-            let entries = self.profile.run_blocking(move |profile| {
-                profile.read(|transaction| transaction.list_unattended_entries(&waiting_ids))
-            });
-            let results = self
-                .run_turns(entries.await.unwrap_or_default(), MAX_CALL_DURATION, Caller::Watch)
-                .await;
+            let entries = self.profile.run_blocking(|it| it.list_collectable_sends(Caller::Watch));
+            let mut entries = entries.await.unwrap_or_default();
+            entries.retain(|entry| !retry_times.contains_key(&entry.id));
+            let results = self.run_turns(entries, MAX_CALL_DURATION, Caller::Watch).await;
             let interval = if results.is_ok() { RESCAN_INTERVAL } else { OUTAGE_RETRY_INTERVAL };
             for result in results.unwrap_or_default() {
                 match result {
@@ -300,6 +312,18 @@ impl Client {
     }
 }
 
+impl Profile {
+    /// Does not wait for a commit of this profile, whose duration depends on what has decrypted.
+    fn list_collectable_sends(&self, caller: Caller) -> Result<Vec<PendingSend>, ProfileError> {
+        let read_sends = |transaction: &Transaction| transaction.list_collectable_sends(caller);
+        let sends = self.read_concurrently(
+            |snapshot| Ok(snapshot.collections.map(|it| caller.select_sends(&it))),
+            |transaction| read_sends(transaction).map(Some),
+        );
+        sends?.map_or_else(|| self.read(read_sends), Ok)
+    }
+}
+
 impl Transaction<'_> {
     /// Returns the agreed time at which a pending receipt next needs a call, if the last one was at
     /// agreed time `time_ms`.
@@ -311,28 +335,29 @@ impl Transaction<'_> {
             let interval_ms = get_collection_interval(&pending.slot, time_ms).as_millis() as u64;
             Some(if is_early { pending.due_ms } else { time_ms + interval_ms })
         };
-        let entries = self.drop_overdue_entries(self.list_pending_sends()?)?;
+        let entries = self.list_collectable_sends(Caller::Sync)?;
         Ok(entries.iter().filter_map(get_next_ms).min())
     }
 
-    /// Returns the pending entries that no running send waits for, except `skipped_ids`.
-    fn list_unattended_entries(&self, skipped_ids: &[Digest]) -> StorageResult<Vec<PendingSend>> {
-        let mut entries = Vec::new();
-        for send in self.list_pending_sends()? {
-            if !skipped_ids.contains(&send.id) && !self.has_running_attempt(&send.entry_id)? {
-                entries.push(send);
-            }
-        }
-        self.drop_overdue_entries(entries)
+    /// Has every field that any [`Caller`] selects by.
+    pub(crate) fn list_watch_collections(&self) -> StorageResult<Vec<PendingCollection>> {
+        self.list_collections(Caller::Watch)
     }
 
-    /// Returns those of `entries` that have had fewer than [`MAX_OVERDUE_REQUEST_COUNT`] overdue requests.
-    fn drop_overdue_entries(&self, entries: Vec<PendingSend>) -> StorageResult<Vec<PendingSend>> {
-        let check_entry = |entry: PendingSend| {
-            let count = self.get_overdue_request_count(&entry.id);
-            count.map(|count| (count < MAX_OVERDUE_REQUEST_COUNT).then_some(entry)).transpose()
+    fn list_collectable_sends(&self, caller: Caller) -> StorageResult<Vec<PendingSend>> {
+        Ok(caller.select_sends(&self.list_collections(caller)?))
+    }
+
+    /// Reads only the rows that `caller` selects by, so that damage to others does not fail it.
+    fn list_collections(&self, caller: Caller) -> StorageResult<Vec<PendingCollection>> {
+        let load_collection = |send: PendingSend| {
+            let is_exhausted = caller != Caller::Outbox
+                && self.get_overdue_request_count(&send.id)? >= MAX_OVERDUE_REQUEST_COUNT;
+            let is_attended =
+                caller == Caller::Watch && self.has_running_attempt(&send.entry_id)?;
+            Ok(PendingCollection { send, is_exhausted, is_attended })
         };
-        entries.into_iter().filter_map(check_entry).collect()
+        self.list_pending_sends()?.into_iter().map(load_collection).collect()
     }
 
     fn get_overdue_request_count(&self, id: &Digest) -> StorageResult<u8> {

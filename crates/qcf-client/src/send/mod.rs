@@ -21,7 +21,6 @@ use std::future::pending;
 
 use qcf_protocol::{Address, Digest, LogId, reply::SessionKey};
 
-pub(crate) use self::drafts::SentDraft;
 pub use self::{
     address_hint::AddressHint,
     backup::BackupReport,
@@ -35,6 +34,7 @@ pub use self::{
     progress::{SendOptions, SendProgress},
     records::{Note, RecordBuilder},
 };
+pub(crate) use self::{collection::PendingCollection, drafts::SentDraft};
 use crate::{
     Client, Error,
     core::{Outcome, Traffic},

@@ -65,6 +65,7 @@ pub(super) enum SendEvent {
 }
 
 /// A record that awaits its receipt: that of an outbox entry, or a backup.
+#[derive(Clone)]
 pub(super) struct PendingSend {
     pub id: Digest,
     /// Differs from `id` for a backup, which belongs to its request.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashSet,
-    future::pending,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -15,12 +14,12 @@ use tokio::{
 };
 
 use super::{
+    mixes::{send_without_waiting, take_mix_requests},
     simulation::{Behavior, Simulation},
-    user::{User, create_draft, get_ada, get_bob},
+    user::{DAY_MS, User, get_ada, get_bob},
 };
 use crate::{
-    Error, Freshness, Mailbox, Profile, ProfileErrorKind, SendOptions, WatchEvent,
-    transport::DialPolicy,
+    Error, Freshness, Mailbox, Profile, ProfileErrorKind, WatchEvent, transport::DialPolicy,
 };
 
 const MEAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -51,7 +50,14 @@ async fn start_commit(profile: &Profile, committer: Committer) -> mpsc::Sender<(
                 Ok(())
             })
             .unwrap(),
-        Committer::OtherProcess => profile.block_reads(wait_for_release),
+        Committer::OtherProcess => {
+            let path = profile.read(|it| Ok(it.get_directory().join("profile.db"))).unwrap();
+            let connection = rusqlite::Connection::open(path).unwrap();
+            connection.busy_timeout(WAIT_TIMEOUT).unwrap();
+            // A commit holds this lock from the first sync of its journal.
+            connection.execute_batch("BEGIN EXCLUSIVE").unwrap();
+            wait_for_release()
+        }
     });
     started_receiver.await.unwrap();
     release_sender
@@ -203,23 +209,72 @@ async fn watch_polls_while_another_process_commits() {
     run_during_watch(&reporter, drop, test).await;
 }
 
+/// Returns a source with an accepted request, whose profile publishes snapshots.
+async fn prepare_pending_receipt(simulation: &Arc<Simulation>) -> (User, impl Sized + use<>) {
+    let source = User::new(simulation);
+    assert!(send_without_waiting(&source).await.is_accepted);
+    let snapshots = source.get_profile().request_snapshots();
+    (source, snapshots)
+}
+
+/// Fails unless `collect` asks a mix for a receipt while a commit holds the profile of `source`.
+async fn check_collection_during_commit(
+    simulation: &Simulation,
+    source: &User,
+    real_timeout: Duration,
+    collect: impl Future,
+) {
+    let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
+    take_mix_requests(simulation);
+    let has_request = wait_until(real_timeout, || !take_mix_requests(simulation).is_empty());
+    tokio::select! {
+        has_request = has_request => assert!(has_request, "no collection has started"),
+        _ = collect => panic!("the call has ended without its commit"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_are_collected_while_a_commit_holds_the_profile() {
+    for is_watch in [true, false] {
+        let simulation = Simulation::new(4);
+        let (source, _snapshots) = prepare_pending_receipt(&simulation).await;
+        let status = source.get_profile().list_outbox().unwrap().remove(0).status;
+        let due_ms = status.get_pending_receipt().unwrap().due_ms;
+        let time_ms = simulation.lock().ledger.time_ms;
+        simulation.advance_time(due_ms.saturating_sub(time_ms));
+        let collect = async {
+            match is_watch {
+                true => match source.collect_receipts_on_schedule(drop).await {},
+                false => source.sync(&Default::default()).await,
+            }
+        };
+        check_collection_during_commit(&simulation, &source, WAIT_TIMEOUT, collect).await;
+    }
+}
+
 /// journal/bug-store-2.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no collection has started")]
-async fn receipts_are_collected_while_a_commit_holds_the_profile() {
+async fn overdue_receipts_are_collected_while_a_commit_holds_the_profile() {
     let simulation = Simulation::new(4);
-    let (source, options) = (User::new(&simulation), SendOptions::default().without_waiting());
-    let report = source.send_with_options(&create_draft("tip"), &options, pending()).await;
-    assert!(report.unwrap().is_accepted);
-    let _snapshots = source.get_profile().request_snapshots();
-    let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
-    tokio::select! {
-        biased;
-        has_call = wait_for_operations(&simulation, 1, SHORT_WAIT_TIMEOUT) => {
-            assert!(has_call, "no collection has started")
-        }
-        never = source.collect_receipts_on_schedule(drop) => match never {},
-    }
+    let (source, _snapshots) = prepare_pending_receipt(&simulation).await;
+    simulation.advance_time(DAY_MS);
+    let collect = source.collect_receipts_on_schedule(drop);
+    check_collection_during_commit(&simulation, &source, SHORT_WAIT_TIMEOUT, collect).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_note_fails_no_write_and_no_collection_that_does_not_read_it() {
+    let simulation = Simulation::new(4);
+    let (source, _snapshots) = prepare_pending_receipt(&simulation).await;
+    let connection = rusqlite::Connection::open(source.directory.path().join("profile.db"));
+    let statement = "UPDATE entry SET value = zeroblob(length(value)) WHERE kind = 'sent_draft'";
+    assert_eq!(connection.unwrap().execute(statement, []).unwrap(), 1);
+    let commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
+    assert!(source.get_profile().get_snapshot().unwrap().collections.is_none());
+    drop(commit);
+    simulation.advance_time(DAY_MS);
+    assert!(source.resolve_outbox().await.unwrap()[0].status.is_final());
 }
 
 /// Returns a source with one request, whose profile publishes snapshots and has cached one.

@@ -31,7 +31,7 @@ use crate::{
 
 const SLOT_S: u32 = 600;
 
-async fn send_without_waiting(user: &User) -> SendReport {
+pub async fn send_without_waiting(user: &User) -> SendReport {
     let options = SendOptions::default().without_waiting();
     user.send_with_options(&create_draft("note"), &options, pending()).await.unwrap()
 }
@@ -40,7 +40,7 @@ async fn resolve_status(user: &User) -> SendStatus {
     user.reopen().resolve_outbox().await.unwrap().remove(0).status
 }
 
-fn take_mix_requests(simulation: &Simulation) -> Vec<MixRequest> {
+pub fn take_mix_requests(simulation: &Simulation) -> Vec<MixRequest> {
     simulation.lock().mixes.calls.drain(..).map(|call| call.2).collect()
 }
 
