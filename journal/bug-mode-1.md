@@ -11,6 +11,18 @@ Opening a profile now restricts a directory that holds nothing else, such as tha
 
 **Set aside.** A subdirectory with mode 0700 would give a profile two possible paths, and backups and earlier releases know one.
 
-**Cost.** A script or app that names a directory with other files must name a subdirectory for new profiles. An existing profile beside other files must still open, so it keeps the warning.
+**An existing profile beside other files** keeps the warning. Whoever may search a directory can read the size and times of each file in it, whatever the file's mode. So the directory's mode must change, or the file must leave it.
+
+| Option, by reading | Why not |
+|---|---|
+| Restrict the directory | It locks other users and services out of files that are not qcf's, such as a home directory's `public_html` or all of `/tmp` |
+| Remove only the permission to list | The file's name is known, so `stat` still works |
+| Move the file to a subdirectory | An earlier release would create an empty profile at the old path, and a backup of that path would hold nothing |
+| Move it, and leave a symbolic link | `tar`, `cp -a` and `rsync -a` of `profile.db` would save the link alone. A process that has the file open would keep its journal at the old path, where no other process finds it after a kill |
+| Refuse to open it | Stored profiles must open |
+
+Each would risk the profile or other files to hide a size and a time. docs/profile.md names what shows, and how the user moves the file.
+
+**Cost.** A script or app that names a directory with other files must name a subdirectory for new profiles.
 
 **Tests.** `shared_directory_keeps_its_mode_and_gets_no_new_profile` in `qcf-client`, and `directory_that_others_can_list_gets_no_new_profile_and_an_existing_one_gets_a_warning` in `sending`.
