@@ -39,6 +39,8 @@ pub struct FetchReport {
 pub struct FetchProgress {
     pub total_count: u64,
     pub downloaded_count: u64,
+    /// May stay below `total_count`, since a fetch downloads up to 31 earlier records of a mailbox
+    /// again and does not decrypt them. Only the call's return marks its end.
     pub decrypted_count: u64,
 }
 

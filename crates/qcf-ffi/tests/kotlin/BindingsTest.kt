@@ -38,6 +38,7 @@ fun main(arguments: Array<String>) = runBlocking {
         checkEqual(listOf(sent.id), source.listOutbox().map { it.id })
         checkThrows<QcfException.InvalidReceipt> { verifyReceipt(networkToml, ByteArray(10)) }
         checkThrows<QcfException.InvalidInput> { source.send(ADDRESS, "x".repeat(257)) }
+        checkThrows<CharacterCodingException> { source.send(ADDRESS, "a\uD83D") }
 
         val lastProgress = AtomicReference<FetchProgress>()
         val fetchListener = object : FetchListener {

@@ -296,6 +296,18 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             await call()
             await self.open_client("encrypted", passphrase="first")
 
+    def test_secret_change_is_refused_without_space_for_its_undo(self) -> None:
+        # The change fits into 600 kB, and the journal of its undo does not.
+        mount = 'mount -t tmpfs -o size=600k,mode=700 none "$0" && exec "$@"'
+        prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount]
+        prefix.append(str(self.directory))
+        if subprocess.call([*prefix, "true"]) != 0:
+            self.skipTest("this user cannot create a mount namespace")
+        script = Path(__file__).with_name("change_key_on_small_disk.py")
+        command = [*prefix, sys.executable, str(script), str(self.directory)]
+        output = subprocess.check_output(command, timeout=TIMEOUT_S)
+        self.assertIn(b"kB of free disk space", output)
+
     async def test_closing_a_client_does_not_repeat_a_failed_undo(self) -> None:
         client = await self.open_client("encrypted", passphrase="first")
         journal_path = self.directory / "encrypted" / "profile.db-journal"
