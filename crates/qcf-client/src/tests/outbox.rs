@@ -233,3 +233,18 @@ async fn copy_of_a_note_is_found_while_it_has_no_receipt_and_after_its_refusal()
     let explanation = describe_entry(profile, &profile.get_outbox_entry(&id).unwrap().unwrap());
     assert!(explanation.unwrap().ends_with("was sent again."));
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_resend_of_a_saved_note_is_not_called_safe_to_send_again() {
+    let simulation = Simulation::new(4);
+    let source = User::new(&simulation);
+    let (profile, options) = (source.get_profile(), SendOptions::default().without_waiting());
+    let _ = source.send_draft(&create_draft("tip")).await.unwrap();
+    simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    let report = source.send_with_options(&create_draft("tip"), &options, pending()).await.unwrap();
+    simulation.advance_time(2 * 3_600_000);
+    source.search_unknown_records().await.unwrap();
+    let entry = profile.get_outbox_entry(&report.id.unwrap()).unwrap().unwrap();
+    assert_eq!(entry.status, SendStatus::Refused);
+    assert!(describe_entry(profile, &entry).unwrap().ends_with("deliver it twice."));
+}
