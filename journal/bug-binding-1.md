@@ -20,4 +20,4 @@
 **Cost.** A change of secret in the bindings needs 1.25 times the profile's size plus 1 MB of free space. The size of the changed file is an estimate.
 A client with a failed undo serves no call, not even a read, until the undo succeeds. An app that ends after such a cancellation needs the new secret at its next start, as after a kill.
 
-**Tests.** `test_failed_undo_of_a_secret_change_is_reported_and_repeated` and `test_closing_a_client_does_not_repeat_a_failed_undo` in `test_bindings.py`, and `space_check_of_a_secret_change_covers_the_journal_of_its_undo` in `qcf-client`.
+**Tests.** `test_secret_change_is_refused_without_space_for_its_undo`, `test_failed_undo_of_a_secret_change_is_reported_and_repeated` and `test_closing_a_client_does_not_repeat_a_failed_undo` in `test_bindings.py`, and `space_check_of_a_secret_change_covers_the_journal_of_its_undo` in `qcf-client`.

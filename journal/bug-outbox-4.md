@@ -12,4 +12,4 @@
 
 **Cost.** A script that sends one text several times needs `--yes` to send a refused one by `--draft`.
 
-**Tests.** `sending::failed_resend_whose_original_is_found_saved_needs_a_confirmation` in `qcf`, and `tests::outbox::copy_of_a_note_is_found_while_it_has_no_receipt_and_after_its_refusal` in `qcf-client`.
+**Tests.** `sending::failed_resend_whose_original_is_found_saved_needs_a_confirmation` in `qcf`, and `tests::outbox::copy_of_a_note_is_found_while_it_has_no_receipt_and_after_its_refusal` and `refused_resend_of_a_saved_note_is_not_called_safe_to_send_again` in `qcf-client`.

@@ -11,9 +11,27 @@ One that starts after the wipe creates a profile, as any first command does. In 
 
 **Set aside.** `BEGIN EXCLUSIVE` would refuse a damaged file, and would delete a journal without overwriting it.
 
-**Cost.** A wipe waits up to 5 s, and then goes on without the lock. It takes none on systems other than Linux and Android. There, and beside a process that is stopped in a commit, rows can still be written over the zeros.
+**Cost.** A wipe waits up to 5 s, and then goes on without the lock. It takes none on systems other than Linux and Android.
 
 **Tests.** `wipe_waits_for_a_running_commit_and_zeroes_its_pages` and `transaction_that_never_ends_does_not_prevent_a_wipe` in `qcf-client`.
 
-**Open.** A commit that outlasts the wipe's wait still writes over the zeros. A wipe that waited or failed instead would leave the whole profile.
-`commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data` is expected to fail.
+## A commit that outlasts the wait
+
+**How it showed.** `qcf fetch` and `qcf passphrase` were stopped at each of their syncs, and continued after a wipe. In 12 of 18 cases they wrote 17 to 356 kB over the zeros.
+
+**Fix.** A wipe that got no lock gives the removed file mode 0200, and zeroes it again. Each client keeps a descriptor of its file, and zeroes it after a call if it has that mode and no name.
+A late write thus precedes the wipe's second pass or its own client's check. All 19 cases of the same test then left only zeros, and no file was zeroed after a rename or a restore.
+
+| Set aside | Why |
+|---|---|
+| A wipe that waits or fails | It would leave the whole profile |
+| Zero any file that has lost its name | A restore replaces a file in the same way |
+| A mark in the content or the size | A commit can overwrite or truncate it |
+| An ordinary descriptor | Closing it releases the SQLite locks of every client in the process. One with `O_PATH` does not |
+
+**Cost.** One descriptor for each open profile, and one `fstat` for each call.
+
+**Limits.** Rows stay if the process is killed between its write and its check, if it is of an earlier release, or if the file has a hard link or is on a file system without modes.
+Systems other than Linux and Android have neither the lock nor the check; no build for one has been run. Pages that the commit adds to its removed journal stay in free blocks, as those of every commit's journal do.
+
+**Tests.** `commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data`, `commit_zeroes_no_file_that_was_renamed_replaced_linked_or_removed` and `closing_a_profile_keeps_the_lock_of_another_in_its_process`.

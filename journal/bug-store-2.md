@@ -23,6 +23,9 @@ With each `fsync` delayed by 150 ms, on real processes:
 
 In the same set-up, 12 kills of a watch, 4 of them beside a fetch, lost or repeated none of 60 notes. No connection followed another process's change of the proxy (5 runs) or its deletion of the request (5 runs).
 
+The snapshot also lists the pending receipts, with their overdue counts and running sends. If one of those rows is unreadable, it has no list, and only collections wait.
+A receipt became due during a watch's commit of 48 s. Before, 6 of 6 collections started 0.7 to 0.8 s after the commit's end. Now all 6 started 6 to 9 s after its start.
+
 **Rejected on paper.**
 
 | Option | Why |
@@ -30,15 +33,18 @@ In the same set-up, 12 kills of a watch, 4 of them beside a fetch, lost or repea
 | Plan each poll a fixed time ahead | It hides shorter waits only. A request that was just deleted is polled once more |
 | Check the proxy ahead | A watch could connect directly after the user has set a proxy |
 | Read through a second connection | SQLite blocks readers while a commit writes and syncs |
-| Put the outbox into the snapshot | A damaged entry would stop every fetch. Collections also write before an overdue request or a repeated upload |
+| Keep the last snapshot while another process has the lock | An earlier commit may have set a proxy or deleted a request since. The file's change counter cannot tell a running commit from a finished one that another follows |
+| Let a fetch mark its commits as harmless, by a lock outside SQLite | That says nothing of the commits before, and earlier releases set no mark |
+| Count an overdue request after it is made | Kills would then lift the limit of three requests, which keeps an entry from marking its senders |
+| Record a repeated upload after it is made | The original send could call a note refused that has left |
 
 **Still open.**
 
 - A download waits for the commit of another process. Only shared state outside SQLite could tell it that this commit sets no proxy.
-- The collection of a pending receipt reads the outbox, and waits for any commit.
+- A collection waits for that commit too. It waits for any commit before an overdue request or a repeated upload, which it must record first. By reading, a watch also starts no further collection until the last receipt is stored.
 - By reading: a poll still waits if its predecessor has reached the page queue's limit or has brought a new epoch. One that starts during the commit which closes a period names that period once more, and one during the commit which ends a request's polling reads that mailbox once more.
 
-**Cost.** Each commit of a read loads the subscriptions and open requests once more. The fix caused two regressions, which are fixed: [snapshot-1](bug-snapshot-1.md) and [snapshot-2](bug-snapshot-2.md).
+**Cost.** Each commit of a read loads the subscriptions and open requests once more, and each transaction during a read the pending receipts. The fix caused two regressions, which are fixed: [snapshot-1](bug-snapshot-1.md) and [snapshot-2](bug-snapshot-2.md).
 It also let a damaged request row fail every transaction of a reading process. Such a transaction now publishes no snapshot, and connections wait for it (`damaged_request_fails_no_write_that_does_not_read_it`).
 
-**Tests.** `tests::commit_timing` and `read::pending_downloads` in `qcf-client`. `watch_polls_while_another_process_commits` and `receipts_are_collected_while_a_commit_holds_the_profile` are expected to fail.
+**Tests.** `tests::commit_timing` and `read::pending_downloads` in `qcf-client`. `watch_polls_while_another_process_commits` and `overdue_receipts_are_collected_while_a_commit_holds_the_profile` are expected to fail.
