@@ -1,8 +1,9 @@
-//! How much of each recent file of the vote journal was synced.
+//! How much of each file of the vote journal was synced.
 //!
 //! A file that is missing or lacks its last write looks like one that a power loss interrupted, unless
 //! this record shows otherwise. It is written after each sync and never synced itself, so it may be out
-//! of date after a power loss, and never overstates.
+//! of date after a power loss, and never overstates. While views are finalized it fits one sector,
+//! which no power loss tears. Otherwise it grows by 16 bytes with each file, which takes 8 KiB.
 
 use std::{collections::BTreeMap, fs, io, os::unix::fs::FileExt, path::Path};
 
@@ -14,14 +15,12 @@ use crate::vote_journal::PAGE_SIZE;
 
 /// In the journal's directory, beside the partitions.
 const FILE_NAME: &str = "synced-sizes";
-/// The record then fits one page. While views are finalized it fits one sector, which no power loss tears.
-const MAX_VIEW_COUNT: usize = 250;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SyncedSizes {
     /// The partition that was synced last.
     pub(crate) partition: String,
-    /// The bytes of entries in the file of each of its latest views.
+    /// The bytes of entries in the file of each of its unpruned views.
     pub(crate) sizes: BTreeMap<u64, u64>,
 }
 
@@ -39,9 +38,13 @@ impl SyncedSizes {
         let (content, path) = (encode(self), directory.join(FILE_NAME));
         let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
         // A part of an unreadable page cannot be written.
-        let mut page = encode(&(Crc32::checksum(&content), &content));
-        page.resize(PAGE_SIZE, 0);
-        file.write_all_at(&page, 0)
+        let mut pages = encode(&(Crc32::checksum(&content), &content));
+        pages.resize(pages.len().next_multiple_of(PAGE_SIZE), 0);
+        file.write_all_at(&pages, 0)?;
+        if file.metadata()?.len() > pages.len() as u64 {
+            file.set_len(pages.len() as u64)?;
+        }
+        Ok(())
     }
 
     /// Returns 0 for a file that is not recorded.
@@ -54,8 +57,5 @@ impl SyncedSizes {
             *self = Self { partition: partition.to_owned(), sizes: BTreeMap::new() };
         }
         self.sizes.insert(view, size);
-        if self.sizes.len() > MAX_VIEW_COUNT {
-            self.sizes.pop_first();
-        }
     }
 }

@@ -148,6 +148,30 @@ fn missing_files_lose_their_views_after_many_views_without_a_finalization() {
     assert_eq!(Vec::from_iter(damage.iter().map(|it| it.view)), [1, 2, 3]);
 }
 
+#[test]
+fn missing_or_truncated_file_loses_its_view_when_the_record_exceeds_a_page() {
+    let directory = tempfile::tempdir().unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    let content = fs::read(get_journal_file(directory.path())).unwrap();
+    write_synced_files(directory.path(), 2..=300, &content);
+    let get_path = |view: u64| directory.path().join(format!("v1-epoch-0/{view:016x}"));
+    fs::remove_file(get_path(1)).unwrap();
+    damage_file(&get_path(7), |content| content.truncate(PAGE_SIZE));
+    fs::remove_file(get_path(300)).unwrap();
+    let damage = repair_damage(directory.path()).unwrap();
+    assert_eq!(Vec::from_iter(damage.iter().map(|it| it.view)), [1, 7, 300]);
+
+    // The record shrinks at the next pruning, even if it lists older files that are already removed.
+    (2..299).for_each(|view| fs::remove_file(get_path(view)).unwrap());
+    let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
+    let prune_file = async |context: ProcessContext| {
+        context.remove("v1-epoch-0", Some(&299u64.to_be_bytes())).await.unwrap()
+    };
+    ProcessContext::run(&lock, prune_file).unwrap();
+    assert_eq!(fs::read(directory.path().join("synced-sizes")).unwrap().len(), PAGE_SIZE);
+    assert_eq!(find_damage(directory.path()).unwrap(), []);
+}
+
 /// A power loss can leave the record as it was two changes ago.
 #[test]
 fn record_of_a_removed_epoch_loses_no_view() {

@@ -89,7 +89,9 @@ impl JournalFiles {
         self.descriptors.retain(|descriptor| !descriptor.path.starts_with(&removed_path));
         if self.synced_sizes.partition == partition {
             let sizes = &mut self.synced_sizes.sizes;
-            sizes.retain(|&view, _| name.is_some() && parse_view(&removed_path) != Some(view));
+            // The engine prunes the oldest file first, so an earlier view has no file either.
+            let removed_view = parse_view(&removed_path);
+            sizes.retain(|&view, _| name.is_some() && Some(view) > removed_view);
             self.synced_sizes.save(&self.directory)?;
         }
         let Some(name) = name else {
