@@ -175,6 +175,10 @@ impl ChangeFile {
         keys: &KeyDirectory,
         options: JoinOptions,
     ) -> Result<Linger, Error> {
+        // A new server may hold only the keys of a founding that failed.
+        if keys.get_vote_directory().exists() {
+            keys.check_network(trusted)?;
+        }
         let mut trusted = trusted.clone();
         keys.load_transitions()?
             .into_iter()

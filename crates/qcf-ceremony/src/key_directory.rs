@@ -83,6 +83,37 @@ impl KeyDirectory {
         load_signing_key(&self.path.join(IDENTITY_FILE))
     }
 
+    /// Fails if the saved network is not `network`, or if there are keys and none is of `network`.
+    /// Keys are erased by their roster version alone, so this must precede any use of `network`.
+    /// A damaged file shows nothing, and a founding that failed may have left keys of no network.
+    pub fn check_network(&self, network: &Network) -> Result<(), Error> {
+        let create_error = |name| {
+            Error::Invalid(format!(
+                "{} belongs to another network than network_file, whose network_id is {}; check \
+                 key_directory and network_file",
+                self.path.join(name).display(),
+                network.get_id()
+            ))
+        };
+        let mut rosters = Vec::new();
+        for (_, attempt) in self.list_attempts(|_| true)? {
+            rosters.extend(omit_damaged(attempt.load_keys())?.map(|(roster, _)| roster));
+        }
+        // Anyone can copy the master public key into a genesis whose signing keys he holds.
+        let first_roster = &network.get_genesis().config.roster;
+        let is_of_network = |roster: &Roster| match roster.version {
+            0 => roster == first_roster,
+            _ => roster.polynomial.first() == first_roster.polynomial.first(),
+        };
+        if !rosters.is_empty() && !rosters.iter().any(is_of_network) {
+            return Err(create_error(ROSTER_DIRECTORY));
+        }
+        match omit_damaged(self.load_network())? {
+            Some(saved) if saved.get_id() != network.get_id() => Err(create_error(NETWORK_FILE)),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns `None` if this server is not a member of `roster` or has lost its keys. A damaged
     /// file is an error unless another file holds the keys.
     pub fn load_roster_keys(&self, roster: &Roster) -> Result<Option<RosterKeys>, Error> {
@@ -282,5 +313,12 @@ impl KeyDirectory {
             filter(version).then(|| (version, Attempt::new(entry.path())))
         };
         Ok(entries.into_iter().filter_map(parse_entry).collect())
+    }
+}
+
+fn omit_damaged<T>(result: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::InvalidFile { .. }) => Ok(None),
+        result => result,
     }
 }

@@ -52,6 +52,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     tracing::info!(version = RELEASE, wire_version = WIRE_VERSION, "server starting");
     let network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)?;
+    keys.check_network(&network)?;
     let identity = keys.load_identity()?;
     // The data may fill the same disk, so the replica first deletes the expired periods.
     let full_disk_error = match check_key_disk(&config.key_directory) {

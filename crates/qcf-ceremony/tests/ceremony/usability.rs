@@ -118,3 +118,34 @@ fn edited_layout_period_or_domain_is_refused() {
     let add_domain = |it: &mut Parameters| it.dkim_domains.extend(["a.example\nmix 0".into()]);
     assert_error(propose_edit(add_domain), "invalid DKIM domain");
 }
+
+#[test]
+fn key_directory_is_refused_unless_it_is_empty_or_has_keys_of_the_network() {
+    let (servers, spare) = (create_servers(4), Server::create("spare"));
+    let (network, keys) = (run_founding(&servers), &servers[0].keys);
+    let other = qcf_protocol::testing::TestNetwork::new(4, 2, 1).network;
+    let mut genesis = other.get_genesis().clone();
+    genesis.config.roster.polynomial = network.get_config().roster.polynomial.clone();
+    for foreign in [other, Network::new(genesis, Vec::new()).unwrap()] {
+        assert_error(keys.check_network(&foreign), "rosters belongs to another network");
+        spare.keys.check_network(&foreign).unwrap();
+    }
+    keys.check_network(&network).unwrap();
+
+    // The keys of an earlier founding remain until the first snapshot.
+    let mut founding = assemble_founding(&servers);
+    founding.schedule.start_ms += 1;
+    let join = |server: &Server| {
+        let (network, linger) = founding.join(&server.keys, server.get_options()).unwrap();
+        linger.wait_for_peers();
+        network
+    };
+    let second = run_concurrently(&servers, join).remove(0);
+    keys.check_network(&second).unwrap();
+    save_network(&servers[0].get_path("keys/network.toml"), &second).unwrap();
+    assert_error(keys.check_network(&network), "network.toml belongs to another network");
+
+    fs::create_dir(keys.get_vote_directory()).unwrap();
+    let mut file = propose_roster(&network, &servers).unwrap();
+    assert_error(file.join(&network, keys, servers[0].get_options()), "to another network");
+}

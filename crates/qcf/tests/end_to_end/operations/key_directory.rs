@@ -77,3 +77,24 @@ fn check_names_a_data_directory_of_another_network() {
     let command = command.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
     command.run_json().expect_error(1, "data_directory belongs to network");
 }
+
+/// Before the first change, only the share names the network of a key directory.
+#[test]
+fn start_and_check_refuse_a_key_directory_of_another_network() {
+    let cluster = TestCluster::launch(4);
+    cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
+    let config = cluster.load_server_config(0).unwrap();
+    wait_for_change(&cluster, 0);
+    cluster.stop().unwrap();
+    let other = qcf_protocol::testing::TestNetwork::new(4, 2, 1).network;
+    qcf_ceremony::save_network(&config.network_file, &other).unwrap();
+    fs::remove_file(config.key_directory.join("network.toml")).unwrap();
+    let run_command = |name| {
+        let config_file = cluster.get_server(0).unwrap().get_config_file();
+        QcfCommand::new(&["server", name]).with_option("--config", config_file).run_json()
+    };
+    let expected = "rosters belongs to another network than network_file";
+    run_command("run").expect_error(1, expected);
+    let checks = run_command("check").expect_json(1)["checks"].to_string();
+    assert!(checks.contains(expected), "{checks}");
+}

@@ -144,8 +144,10 @@ fn check_key_modes(path: &Path, vote_directory: &Path) -> Result<()> {
         return Ok(());
     }
     check_mode(path, KEY_MODE_MASK)?;
-    if path.is_dir() {
-        for entry in fs::read_dir(path)? {
+    // Only root can list the `lost+found` of a volume.
+    if path.is_dir() && !path.ends_with("lost+found") {
+        let entries = fs::read_dir(path).with_context(|| format!("cannot list {}", path.display()));
+        for entry in entries? {
             check_key_modes(&entry?.path(), vote_directory)?;
         }
     }
@@ -246,6 +248,7 @@ fn open_intact_keys(key_directory: &Path) -> Result<KeyDirectory> {
 
 fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
     let keys = open_intact_keys(key_directory)?;
+    keys.check_network(network)?;
     let identity = keys.load_identity()?.get_public_key();
     let roster = &network.get_config().roster;
     let (directory, version) = (key_directory.display(), roster.version);
@@ -324,6 +327,23 @@ fn require_small_skew(skew_ms: i64, reference: &str) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Root could list a real one, so a loose file in it shows whether it is listed.
+    #[test]
+    fn lost_and_found_of_a_key_volume_is_not_listed() {
+        use std::os::unix::fs::PermissionsExt;
+
+        let directory = tempfile::tempdir().unwrap();
+        let (keys, votes) = (directory.path(), directory.path().join("votes"));
+        fs::create_dir(keys.join("lost+found")).unwrap();
+        fs::write(keys.join("lost+found/#12"), "").unwrap();
+        for (name, mode) in [("", 0o700), ("lost+found", 0o700), ("lost+found/#12", 0o644)] {
+            fs::set_permissions(keys.join(name), fs::Permissions::from_mode(mode)).unwrap();
+        }
+        check_key_modes(keys, &votes).unwrap();
+        fs::rename(keys.join("lost+found"), keys.join("rosters")).unwrap();
+        assert!(check_key_modes(keys, &votes).is_err());
+    }
 
     #[test]
     fn latency_is_not_skew() {
