@@ -1,10 +1,15 @@
 //! The format of a key file: `magic || version || borsh(value) || SHA-256 of those`.
 
-use std::{fs::File, io, path::Path};
+use std::{
+    fs::{self, File, Permissions},
+    io,
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::Path,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_parts;
-use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, write_atomically};
+use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, sync_parent, write_atomically};
 use qcf_store::is_media_error;
 use zeroize::Zeroizing;
 
@@ -26,6 +31,10 @@ pub(crate) fn write_private(path: &Path, value: &impl BorshSerialize) -> Result<
         content.serialize(&mut *bytes)?;
         let checksum = hash_parts(&[&bytes]);
         bytes.extend_from_slice(&checksum.0);
+        // A repeated ceremony stores the same keys. A rename would free the first copy unerased.
+        if read_content(path).is_ok_and(|stored| stored == bytes) {
+            return sync_parent(path);
+        }
         write_atomically(path, &bytes, 0o600)
     };
     write().map_err(Error::wrap_io(path))
@@ -68,13 +77,25 @@ pub(crate) fn is_damaged(path: &Path) -> Result<bool, Error> {
     Ok(read_file(path)?.is_some_and(|bytes| !is_intact(&bytes)))
 }
 
-/// Rewrites the file if it has one flipped bit, and returns whether it had.
+/// Corrects the file if it has one flipped bit, and returns whether it had. It writes in place, since
+/// a rename would free a copy of the secret that no erasure overwrites.
 pub(crate) fn repair_file(path: &Path) -> Result<bool, Error> {
-    let Some(mut bytes) = read_file(path)? else { return Ok(false) };
+    let Some(original) = read_file(path)? else { return Ok(false) };
+    let mut bytes = original.clone();
     if is_intact(&bytes) || !correct_bit(&mut bytes) {
         return Ok(false);
     }
-    write_atomically(path, &bytes, 0o600).map(|()| true).map_err(Error::wrap_io(path))
+    let write = || {
+        // The operator may have made it read-only.
+        fs::set_permissions(path, Permissions::from_mode(0o600))?;
+        let file = File::options().read(true).write(true).open(path)?;
+        // Another process may have replaced or erased it during the search.
+        if read_bytes(&file, MAX_SETTINGS_FILE_SIZE)? == original {
+            file.write_all_at(&bytes, 0)?;
+        }
+        file.sync_all()
+    };
+    write().map(|()| true).map_err(Error::wrap_io(path))
 }
 
 /// A file on a bad sector reads as empty, and so as damaged.
@@ -108,4 +129,30 @@ fn correct_bit(bytes: &mut [u8]) -> bool {
         is_corrected
     };
     (0..bit_count).any(try_bit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::erase_path;
+
+    #[test]
+    fn erasure_overwrites_the_first_copy_after_a_repair_or_a_repeated_write() {
+        for is_damaged in [true, false] {
+            let directory = tempfile::tempdir().unwrap();
+            let (path, secret) = (directory.path().join("roster.key"), [7u8; 32]);
+            write_private(&path, &secret).unwrap();
+            let first_copy = File::options().read(true).write(true).open(&path).unwrap();
+            if is_damaged {
+                first_copy.write_all_at(&[MAGIC[0] ^ 1], 0).unwrap();
+                assert!(repair_file(&path).unwrap());
+            } else {
+                write_private(&path, &secret).unwrap();
+            }
+            assert!(is_intact(&read_content(&path).unwrap()));
+            erase_path(&path).unwrap();
+            let content = read_bytes(first_copy, MAX_SETTINGS_FILE_SIZE).unwrap();
+            assert!(content.iter().all(|&byte| byte == 0), "is_damaged: {is_damaged}");
+        }
+    }
 }
