@@ -5,6 +5,8 @@
 //! so no message can add a peer. It is read again before each statement, so a withdrawn consent ends
 //! the statements at once.
 
+use std::collections::BTreeMap;
+
 use qcf_ceremony::PendingHandover;
 use qcf_consensus::PeerKey;
 use qcf_crypto::ed25519::SigningKey;
@@ -20,6 +22,8 @@ use super::{
 
 /// Between two reads of the key directory, and so between two statements.
 const REFRESH_INTERVAL: RoundTrips = RoundTrips(5.0);
+/// A member whose last statement is older counts as unreachable.
+const STATEMENT_TIMEOUT: RoundTrips = RoundTrips(20.0);
 /// A server is ready while it lacks at most this many final blocks. It fetches them in one query.
 const MAX_MISSING_BLOCK_COUNT: u64 = 16;
 
@@ -29,6 +33,8 @@ pub struct HandoverTracker {
     /// The latest statement of each member of the pending roster. Whoever submits the change
     /// verifies them, so a member's message costs this server no signature check.
     statements: ReadinessMap,
+    /// When each other member's latest statement arrived.
+    arrival_times_ms: BTreeMap<PeerKey, u64>,
     /// `None` while the key directory is being read.
     next_refresh_ms: Option<u64>,
 }
@@ -37,7 +43,7 @@ pub struct HandoverTracker {
 #[derive(Clone, Copy)]
 pub struct CopyConditions {
     /// The agreed time of the last block whose records are in the logs, if blocks are being
-    /// committed and neither the clock nor a disk prevents votes.
+    /// committed and neither the clock, a disk nor a lack of peers prevents votes.
     pub stored_time_ms: Option<u64>,
     pub missing_block_count: u64,
     /// Of the running state transfer.
@@ -55,7 +61,8 @@ pub struct Report {
 impl HandoverTracker {
     /// `run_nonce` is random.
     pub fn new(run_nonce: Nonce) -> Self {
-        Self { run_nonce, pending: None, statements: ReadinessMap::new(), next_refresh_ms: Some(0) }
+        let (statements, arrival_times_ms) = Default::default();
+        Self { run_nonce, pending: None, statements, arrival_times_ms, next_refresh_ms: Some(0) }
     }
 
     /// Returns whether to read the key directory now. That must end in [`Self::finish_refresh`].
@@ -78,6 +85,7 @@ impl HandoverTracker {
         }
         self.pending = pending;
         self.statements.clear();
+        self.arrival_times_ms.clear();
         true
     }
 
@@ -125,6 +133,22 @@ impl HandoverTracker {
         if let Some(index) = pending.and_then(|pending| pending.roster.find_index(sender)) {
             self.statements.insert(index, readiness);
         }
+    }
+
+    /// Notes that a statement of `sender` on `proposal_digest` has just arrived.
+    pub fn record_arrival(&mut self, sender: PeerKey, proposal_digest: &Digest, time: &Time) {
+        let pending = self.get_pending(proposal_digest);
+        if pending.is_some_and(|pending| pending.roster.find_index(&sender).is_some()) {
+            self.arrival_times_ms.insert(sender, time.now_ms);
+        }
+    }
+
+    /// Returns whether statements arrive from a quorum of the pending roster, counting this server.
+    /// Every member that consents sends them, whether or not it is ready.
+    pub fn is_quorum_reachable(&self, time: &Time) -> bool {
+        let oldest_ms = time.subtract(STATEMENT_TIMEOUT);
+        let peer_count = self.arrival_times_ms.values().filter(|&&it| it >= oldest_ms).count();
+        self.pending.as_ref().is_some_and(|pending| peer_count + 1 >= pending.roster.get_quorum())
     }
 
     /// Returns no statement unless `proposal_digest` is that of the pending handover.

@@ -181,6 +181,7 @@ impl<E: Runtime> Replica<E> {
             Item::Message(MessageKind::Readiness, bytes) => {
                 let (proposal_digest, readiness) = decode_readiness(&bytes)?;
                 self.handover.record_statement(&peer, &proposal_digest, readiness);
+                self.handover.record_arrival(peer, &proposal_digest, &self.time);
                 None
             }
             Item::Message(MessageKind::Query(_), bytes) => return self.answer_query(peer, bytes),

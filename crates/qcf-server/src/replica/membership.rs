@@ -145,8 +145,11 @@ impl<E: Runtime> Replica<E> {
         let tip = self.handle.get_tip().filter(|_| self.get_mode().commits_blocks());
         let stored_height = tip.as_ref().map_or(0, |tip| tip.ledger.height);
         let (copied_record_count, total_record_count) = self.transfer.get_record_counts();
-        // Such a server follows the chain, and would cast no vote after the handover.
-        let can_vote = self.is_clock_confirmed() && !self.is_disk_stalled();
+        // One peer can supply every block to a new server.
+        let is_cut_off =
+            self.epoch.index.is_none() && !self.handover.is_quorum_reachable(&self.time);
+        // Such a server follows the chain, and would count as faulty after the handover.
+        let can_vote = self.is_clock_confirmed() && !self.is_disk_stalled() && !is_cut_off;
         CopyConditions {
             stored_time_ms: tip.filter(|_| can_vote).map(|tip| tip.ledger.time_ms),
             missing_block_count: self.get_known_height() - stored_height,

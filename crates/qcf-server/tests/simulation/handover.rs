@@ -238,6 +238,21 @@ fn a_new_server_with_a_wrong_clock_is_not_ready_after_a_restart() {
     });
 }
 
+/// Its clock samples outlast the links, and one peer supplies every block.
+#[test]
+fn a_new_server_is_ready_only_while_it_reaches_a_quorum_of_its_roster() {
+    Setup::new(4).run(async |cluster| {
+        let mut change = start_pending_member(cluster).await;
+        for (cut_peers, expected) in [(2..4, false), (3..4, true)] {
+            cluster.peers.lock().conditions.cut_links =
+                cut_peers.clone().flat_map(|peer| [(peer, 4), (4, peer)]).collect();
+            cluster.run_for(12_000).await;
+            assert!(cluster.get_status(4).height + 16 > cluster.get_height());
+            assert_eq!(is_change_ready(cluster, &mut change).await, expected, "{cut_peers:?}");
+        }
+    });
+}
+
 /// The departing servers never admit the new ones.
 #[test]
 fn new_servers_are_ready_with_the_fewest_continuing_servers_that_the_handover_needs() {

@@ -60,7 +60,7 @@ impl<'a> ReadinessCollector<'a> {
     fn describe_member(&self, index: ServerIndex) -> String {
         let state = match self.statements.get(&index).map(|readiness| readiness.state) {
             Some(MemberState::CatchingUp { total_record_count: 0, .. }) => {
-                "is catching up, or has a wrong clock or a stalled disk".into()
+                "is catching up, or has a wrong clock, a stalled disk or too few peers".into()
             }
             Some(MemberState::CatchingUp { copied_record_count, total_record_count }) => {
                 format!("has copied {copied_record_count} of {total_record_count} records")
@@ -80,9 +80,15 @@ impl fmt::Display for ReadinessCollector<'_> {
         let is_awaited = |index: &ServerIndex| !self.is_ready(*index);
         let mut awaited: Vec<_> =
             list_new_members(&self.current, self.next).filter(is_awaited).collect();
-        if awaited.is_empty() && ready_count < self.next.get_quorum() {
+        // A new server is not ready until a quorum sends statements.
+        let lacks_peers = |index: &ServerIndex| {
+            let state = self.statements.get(index).map(|readiness| readiness.state);
+            matches!(state, Some(MemberState::CatchingUp { total_record_count: 0, .. }))
+                && self.statements.len() < self.next.get_quorum()
+        };
+        if awaited.iter().all(lacks_peers) && ready_count < self.next.get_quorum() {
             write!(formatter, ", and {} are needed", self.next.get_quorum())?;
-            awaited.extend(indexes.filter(is_awaited));
+            awaited = indexes.filter(is_awaited).collect();
         }
         awaited.iter().try_for_each(|&index| write!(formatter, "; {}", self.describe_member(index)))
     }
@@ -101,6 +107,20 @@ mod tests {
     use qcf_protocol::{Nonce, testing::TestNetwork};
 
     use super::*;
+
+    #[test]
+    fn silent_members_are_named_while_a_new_server_lacks_them() {
+        let test = TestNetwork::new(4, 1, 1);
+        let next = &test.network.get_config().roster;
+        let mut current = next.clone();
+        current.members.pop();
+        let mut collector = ReadinessCollector::new(Digest([1; 32]), current, next);
+        let state = MemberState::CatchingUp { copied_record_count: 0, total_record_count: 0 };
+        let readiness = collector.subject.sign(&test.servers[3].identity_key, state);
+        collector.add_statements([(3, readiness)].into(), 10);
+        let line = collector.to_string();
+        assert!(line.contains("3 are needed; server-0 (0) has not reported"), "{line}");
+    }
 
     #[test]
     fn forged_replayed_and_omitted_statements_change_nothing() {
