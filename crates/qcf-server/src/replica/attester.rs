@@ -40,6 +40,9 @@ pub struct Attester {
     waiting: Vec<(Nonce, AttestationReply)>,
     rounds: VecDeque<Round>,
     next_round_ms: u64,
+    /// Each request moves this one interval ahead. Retries thus get only the rate that new rounds leave:
+    /// beyond it a peer's lane would queue every request, and so cause further retries.
+    next_retry_ms: u64,
 }
 
 struct Round {
@@ -83,9 +86,11 @@ impl Attester {
     /// Starts a round if one is due. Returns each root that is to be signed now, with the servers
     /// that have signed it already.
     pub fn take_requests(&mut self, epoch: &Epoch, time: &Time) -> Vec<(Digest, Signers)> {
-        if self.get_deadline_ms().is_some_and(|due_ms| due_ms <= time.now_ms) {
-            let interval_ms = ROUND_INTERVAL_MS_PER_SERVER * epoch.get_server_count() as u64;
-            self.next_round_ms = time.add(MIN_ROUND_INTERVAL).max(time.now_ms + interval_ms);
+        let min_interval_ms = time.add(MIN_ROUND_INTERVAL) - time.now_ms;
+        let interval_ms =
+            min_interval_ms.max(ROUND_INTERVAL_MS_PER_SERVER * epoch.get_server_count() as u64);
+        let round = if self.get_deadline_ms().is_some_and(|due_ms| due_ms <= time.now_ms) {
+            self.next_round_ms = time.now_ms + interval_ms;
             let nonces = std::mem::take(&mut self.waiting);
             self.rounds.push_back(Round {
                 start_ms: time.now_ms,
@@ -95,19 +100,20 @@ impl Attester {
                 signatures: SignatureGroups::new(),
                 is_verifying: false,
             });
-        }
-        let quorum = epoch.network.get_config().roster.get_quorum();
-        let take_request = |round: &mut Round| {
-            round.next_request_ms = time.add(RETRY_INTERVAL);
-            let signers: Signers =
-                round.signatures.values().flatten().map(|&(signer, _)| signer).collect();
-            (signers.get_count() < quorum).then(|| (round.tree.get_root(), signers))
+            self.rounds.back_mut()
+        } else if self.next_retry_ms <= time.now_ms {
+            let quorum = epoch.network.get_config().roster.get_quorum();
+            let is_due = |round: &&mut Round| {
+                round.next_request_ms <= time.now_ms && round.get_signers().get_count() < quorum
+            };
+            self.rounds.iter_mut().filter(is_due).min_by_key(|round| round.next_request_ms)
+        } else {
+            None
         };
-        self.rounds
-            .iter_mut()
-            .filter(|round| round.next_request_ms <= time.now_ms)
-            .filter_map(take_request)
-            .collect()
+        let Some(round) = round else { return Vec::new() };
+        round.next_request_ms = time.add(RETRY_INTERVAL);
+        self.next_retry_ms = self.next_retry_ms.max(time.now_ms) + interval_ms;
+        vec![(round.tree.get_root(), round.get_signers())]
     }
 
     /// Only the first signature of `signer` in a round counts.
@@ -184,6 +190,12 @@ impl Attester {
             round.start_ms >= time.subtract(MAX_ROUND_AGE)
                 && round.nonces.iter().any(|(_, reply)| !reply.is_closed())
         });
+    }
+}
+
+impl Round {
+    fn get_signers(&self) -> Signers {
+        self.signatures.values().flatten().map(|&(signer, _)| signer).collect()
     }
 }
 

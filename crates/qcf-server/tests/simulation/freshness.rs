@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use qcf_consensus::{Channel, votes::decode_vote};
-use qcf_protocol::{Nonce, VoteSubject};
+use qcf_protocol::{FreshnessProof, Nonce, VoteSubject};
 use rand::RngExt;
 
 use crate::{
@@ -68,6 +68,35 @@ fn a_read_waits_for_a_block_that_only_an_unreachable_server_has_committed() {
             assert!(read_fresh_height(cluster, 1, 3000).await >= Some(height));
         });
     }
+}
+
+/// At full load, the rounds alone take 94% of each peer's rate in `Lane::Attestations`.
+#[test]
+fn attestations_resume_after_a_delay_spike_under_full_read_load() {
+    Setup::new(13).run(async |cluster| {
+        cluster.check_convergence().await;
+        cluster.peers.lock().conditions.delay_ms = 300..=300;
+        measure_attested_percent(cluster, 2000).await;
+        cluster.peers.lock().conditions.delay_ms = 35..=45;
+        measure_attested_percent(cluster, 3000).await;
+        let percent = measure_attested_percent(cluster, 2000).await;
+        assert!(percent >= 90, "{percent}% of the reads were attested");
+    });
+}
+
+/// Starts a read on every server each 25 ms. Returns how many of the finished ones needed no block.
+async fn measure_attested_percent(cluster: &mut Cluster, duration_ms: u64) -> usize {
+    let (mut reads, mut proofs) = (Vec::new(), Vec::new());
+    for _ in 0..duration_ms / 25 {
+        for server in cluster.list_members() {
+            let nonce = Nonce(cluster.rng.random());
+            reads.push(cluster.get_replica(server).unwrap().prove_freshness(nonce).boxed());
+        }
+        cluster.run_for(25).await;
+        reads.retain_mut(|read| read.now_or_never().map(|it| proofs.extend(it)).is_none());
+    }
+    let attested = proofs.iter().filter(|(_, proof)| matches!(proof, FreshnessProof::Attested(_)));
+    100 * attested.count() / proofs.len().max(1)
 }
 
 /// Returns `None` unless `server` proves a checkpoint fresh within `timeout_ms`.
