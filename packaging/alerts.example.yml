@@ -11,6 +11,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The server does not answer on its admin port." }
 
+      # In a crash loop, no other rule's condition need last for its `for`.
+      - alert: QcfServerRestarting
+        expr: resets(qcf_peer_messages_total[1h]) > 3 or changes(up{job="qcf"}[1h]) > 6
+        labels: { severity: page }
+        annotations: { summary: "The server has restarted over 3 times in an hour. Its log names the cause." }
+
       - alert: QcfServerRecovering
         expr: up{job="qcf"} == 1 unless qcf_state_active
         for: 10m

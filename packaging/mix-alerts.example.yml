@@ -11,6 +11,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The mix makes no offers, or confirms none as an exit. The slots that it holds expire an hour after their end." }
 
+      # In a crash loop, no other rule's condition need last for its `for`.
+      - alert: QcfMixRestarting
+        expr: resets(qcf_mix_releases_total[1h]) > 3 or changes(up{job="qcf-mix"}[1h]) > 6
+        labels: { severity: page }
+        annotations: { summary: "The mix has restarted over 3 times in an hour. Its log names the cause." }
+
       - alert: QcfMixBlockedExit
         expr: qcf_mix_blocked_exits > 0
         for: 5m

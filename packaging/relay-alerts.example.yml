@@ -11,6 +11,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The relay does not answer on its admin port." }
 
+      # In a crash loop, no other rule's condition need last for its `for`.
+      - alert: QcfRelayRestarting
+        expr: resets(qcf_relay_requests_total[1h]) > 3 or changes(up{job="qcf-relay"}[1h]) > 6
+        labels: { severity: page }
+        annotations: { summary: "The relay has restarted over 3 times in an hour. Its log names the cause." }
+
       - alert: QcfRelayIsolated
         expr: qcf_relay_servers_reachable < qcf_relay_quorum
         for: 2m
