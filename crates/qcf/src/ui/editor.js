@@ -10,7 +10,6 @@ const { draft_id: draftId, version } = form.elements;
 let savedText = encodeText();
 let lastSave = Promise.resolve();
 let autosaveTimer;
-let isSubmitting = false;
 
 function encodeText() {
   const fields = new URLSearchParams(new FormData(form));
@@ -19,8 +18,14 @@ function encodeText() {
 }
 
 // Returns whether the form may be posted. Each save starts from the version that the last has stored.
+// A failed save says that nothing is sent, so it also cancels a click that waits behind it.
 function saveDraft() {
-  return (lastSave = lastSave.then(postDraft).catch(() => showProblem("unsaved", true)));
+  const ownSubmit = pendingSubmit;
+  const save = lastSave.then(postDraft).catch(() => showProblem("unsaved", true));
+  return (lastSave = save.then((isPostable) => {
+    if (!isPostable && pendingSubmit !== ownSubmit) cancelSubmit("the save before it did not succeed");
+    return isPostable;
+  }));
 }
 
 async function postDraft() {
@@ -71,19 +76,13 @@ form.addEventListener("input", () => {
 });
 
 // A failed post would replace the page, and its text, with the browser's error.
-form.addEventListener("submit", async (event) => {
-  if (isSubmitting) return;
-  event.preventDefault();
-  clearTimeout(autosaveTimer);
-  // The second click of a double click must not send what the first has moved to a new draft.
-  const clickedId = draftId.value;
-  if (!(await saveDraft()) || draftId.value !== clickedId) {
-    return document.querySelector("#stopped:not([hidden])")?.scrollIntoView();
-  }
-  isSubmitting = true;
-  form.requestSubmit(event.submitter);
-  isSubmitting = false;
-});
+form.addEventListener("submit", (event) =>
+  submitAfterCheck(event, () => {
+    clearTimeout(autosaveTimer);
+    showProblem("unsaved", false);
+    return saveDraft();
+  }),
+);
 
 addEventListener("beforeunload", (event) => {
   if (encodeText() !== savedText) event.preventDefault();

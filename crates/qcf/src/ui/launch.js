@@ -11,17 +11,50 @@ async function verifyLaunch() {
   return isSameLaunch;
 }
 
-{
-  let verifiedForm;
-  document.addEventListener("submit", async (event) => {
-    const form = event.target;
-    const hasText = form.querySelector("textarea, [type=text], [type=password]");
-    // The editor verifies the launch when it saves its draft.
-    if (!hasText || form === verifiedForm || form.id === "editor") return;
-    event.preventDefault();
-    if (!(await verifyLaunch())) return document.getElementById("stopped").scrollIntoView();
-    verifiedForm = form;
-    form.requestSubmit(event.submitter);
-    verifiedForm = undefined;
-  });
+// The submit event that waits for its check. Only the latest click counts.
+let pendingSubmit;
+let isSubmitting = false;
+let hasPosted = false;
+const cancellationBanner = Object.assign(document.createElement("p"), {
+  className: "banner caution",
+  role: "status",
+});
+
+// Posts the form of `event` if `check` resolves to true. That can take long, and the post has the
+// fields' values of that moment, so an edit since the click cancels it.
+async function submitAfterCheck(event, check) {
+  if (isSubmitting) return;
+  event.preventDefault();
+  cancellationBanner.remove();
+  pendingSubmit = event;
+  const isAllowed = await check();
+  if (pendingSubmit !== event) return;
+  pendingSubmit = undefined;
+  if (!isAllowed) return document.querySelector("#stopped:not([hidden])")?.scrollIntoView();
+  isSubmitting = hasPosted = true;
+  event.target.requestSubmit(event.submitter);
+  isSubmitting = false;
 }
+
+function cancelSubmit(cause) {
+  if (!pendingSubmit) return;
+  // After a double click, the post of the first click may be on its way.
+  if (!hasPosted) pendingSubmit.target.after(cancellationBanner);
+  cancellationBanner.textContent = `The button had no effect, because ${cause}. Press it again.`;
+  pendingSubmit = undefined;
+}
+
+document.addEventListener("input", (event) => {
+  if (event.target.form === pendingSubmit?.target) cancelSubmit("you changed the form while it waited");
+});
+// The browser may keep the page, and would resume the check when the user goes back.
+addEventListener("pagehide", () => cancelSubmit("you left the page while it waited"));
+addEventListener("pageshow", () => (hasPosted = false));
+
+document.addEventListener("submit", (event) => {
+  const form = event.target;
+  const hasText = form.querySelector("textarea, [type=text], [type=password]");
+  // The editor verifies the launch when it saves its draft.
+  if (hasText && form.id !== "editor") submitAfterCheck(event, verifyLaunch);
+  else if (!hasText) cancelSubmit("you pressed another while it waited");
+});

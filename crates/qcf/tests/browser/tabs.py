@@ -19,7 +19,7 @@ from socketserver import ThreadingTCPServer
 from typing import Any
 from urllib.parse import urlsplit
 
-from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 QCF_PROGRAM, *CHECK_NAMES = sys.argv[1:]
 ADDRESS = "ada@news.example"
@@ -309,6 +309,88 @@ def check_no_text_reaches_a_later_listener(browser: Browser) -> None:
             expect(page.get_by_role("alert")).to_contain_text("qcf ui has stopped")
         server.shutdown()
     assert received == []
+
+
+def record_form_posts(page: Page) -> list[str]:
+    """Returns a list that gets the body of each form post. The page stays as it is."""
+    bodies: list[str] = []
+
+    def handle_route(route: Route) -> None:
+        if route.request.is_navigation_request():
+            bodies.append(route.request.post_data or "")
+            route.fulfill(status=204)
+        else:
+            route.fallback()
+
+    page.route("**/*", handle_route)
+    return bodies
+
+
+def hold_next_request(page: Page, name: str) -> list[Route]:
+    """Returns a list that gets the next request for `name`, which the caller must end."""
+    routes: list[Route] = []
+    page.route(f"**/{name}", lambda route: routes.append(route), times=1)
+    return routes
+
+
+def wait_for_item(page: Page, items: list[Any]) -> Any:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not items:
+        assert time.monotonic() < deadline, "the page made no request"
+        page.wait_for_timeout(20)
+    return items[0]
+
+
+def check_slow_save_posts_only_what_was_clicked(browser: Browser) -> None:
+    with launch_ui() as url:
+        for event in ("none", "edit", "failed save", "other button"):
+            page = open_tab(browser, url + "write")
+            posts = record_form_posts(page)
+            with page.expect_response("**/autosave"):
+                page.get_by_label("To", exact=True).fill(ADDRESS)
+            routes = hold_next_request(page, "autosave")
+            page.get_by_label("Note").fill("clicked")
+            route = wait_for_item(page, routes)
+            find_control(page, "Send").click()
+            if event == "edit":
+                page.get_by_label("Note").fill("edited")
+            elif event == "other button":
+                find_control(page, "Save draft").click()
+            if event == "failed save":
+                route.abort()
+            else:
+                route.continue_()
+            if event in ("edit", "failed save"):
+                page.evaluate("saveDraft()")
+                assert posts == [], (event, posts)
+                expect(page.get_by_text("Press it again")).to_be_visible()
+                find_control(page, "Send").click()
+            body = wait_for_item(page, posts)
+            assert ("note=edited" if event == "edit" else "note=clicked") in body
+            assert ("is_save_only" in body) == (event == "other button"), event
+            expect(page.get_by_text("Press it again")).to_be_hidden()
+            page.close()
+    run_qcf("delete", *(it["id"] for it in run_qcf("outbox")["drafts"]))
+
+
+def check_slow_launch_check_posts_no_later_edit(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_tab(browser, url + "register")
+        posts = record_form_posts(page)
+        routes = hold_next_request(page, "launch-secret")
+        page.locator("#address").fill(ADDRESS)
+        find_control(page, "Register").click()
+        route = wait_for_item(page, routes)
+        page.locator("#address").fill("half@typed.exa")
+        with page.expect_response("**/launch-secret"):
+            route.continue_()
+        page.evaluate("verifyLaunch()")
+        assert posts == []
+        expect(page.get_by_text("Press it again")).to_be_visible()
+        page.locator("#address").fill("fully@typed.example")
+        find_control(page, "Register").click()
+        assert "fully" in wait_for_item(page, posts)
+        page.close()
 
 
 def main() -> None:

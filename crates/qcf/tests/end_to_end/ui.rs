@@ -553,3 +553,11 @@ fn no_tab_loses_text_or_a_click_in_chromium() {
     ];
     run_tab_checks(&cluster.create_client("source"), &names);
 }
+
+#[cfg(feature = "interop-tests")]
+#[test]
+fn delayed_click_posts_only_the_clicked_form_in_chromium() {
+    let cluster = TestCluster::launch(4);
+    let names = ["slow_save_posts_only_what_was_clicked", "slow_launch_check_posts_no_later_edit"];
+    run_tab_checks(&cluster.create_client("source"), &names);
+}
