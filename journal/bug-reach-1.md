@@ -1,12 +1,17 @@
-# reach-1: relays take a route that grows by just under 200 ms for overload (open)
+# reach-1: relays took a route that grew by just under 200 ms for overload
 
 **Found by** a model-run test of the fix for [chain-2](bug-chain-2.md).
 
-**How it shows.** With 198 ms more between all relays and the servers, at 100 sends and 100 fetches a second, three runs refused 82 to 189 of about 6,800 sends. The slowest fetch took 42 to 69 s.
-Steps of 190 and 260 ms refused none, and so did two runs with that round trip from the start. The host's load was 40 to 228. No run lasted over 60 s; by the code it ends when the baseline expires, after 5 to 10 minutes.
+**How it showed.** With 198 ms more between all relays and the servers, at 100 sends and 100 fetches a second, three runs refused 82 to 189 of about 6,800 sends. The slowest fetch took 42 to 69 s.
+Steps of 190 and 260 ms refused none, and so did two runs with that round trip from the start. The host's load was 40 to 228.
 
-**Cause.** Jitter puts some probes over the target, so the limit settles under the demand and above its floor. Only the floor resets the baseline.
+**Cause.** Jitter put some probes over the target, so the limit settled under the demand and above its floor. Only the floor resets the baseline.
+A real overload also holds the delay at the target, so only a change of the load tells the two apart.
 
-**Left to try.** Treat a steady delay above a fraction of the target as a possible longer route, or drain once after some seconds of limiting. Neither was built: each needs the overload benchmark on a quiet host.
+**Fix.** While a relay limits, a steady delay above half the target lowers the limit at its fastest, as one above the target already did. A queue then drains, and a route becomes the baseline.
+A delay under half the target suspends this test for 15 s. Relays that share a queue see that delay together, so they next drain it together.
+At a host load of 155 to 160, the same script saved all 6,781 sends and the slowest fetch took 3.3 s. Without the fix it refused 125, and took 26 s.
 
-**Test.** `route_that_grows_by_just_under_the_target_causes_no_lasting_refusals` in `qcf-relay` is expected to fail.
+**Cost.** A real overload is drained every 15 s or so. In a simulated queue with 1, 3 and 10 relays, utilization fell from 100% to 99.8%, and the highest delay rose from 270 to 370 ms.
+
+**Test.** `route_that_grows_by_just_under_the_target_causes_no_lasting_refusals` in `qcf-relay`. `shared_queue_at_the_target_is_not_taken_for_a_longer_route` bounds the cost.

@@ -33,6 +33,11 @@ const EMPTY_GAIN: f64 = 0.12;
 pub const MAX_DELAY_RATIO: f64 = 3.0;
 /// After this many updates in a row at the minimum rate, a queue of this relay's requests is draining.
 const DRAIN_UPDATE_COUNT: u32 = 20;
+/// A delay above this fraction of the target may be a longer route, which leaves jitter too little room.
+pub const ROUTE_DELAY_RATIO: f64 = 0.5;
+/// A lower delay under a limit rules such a route out for this many updates. Relays that share a queue
+/// see it together, so they also drain it together, and none takes the others' load for distance.
+const ROUTE_CHECK_UPDATE_COUNT: u32 = 150;
 /// An admitted operation counts as this many requests that it has yet to make. Otherwise a gap
 /// below the limit would admit many operations before the first of them makes its next request.
 const RESERVED_REQUEST_COUNT: f64 = 3.0;
@@ -72,6 +77,8 @@ struct State {
     slack_update_count: u32,
     /// The latest updates in a row that admitted only the minimum, or had the lowest limit.
     min_rate_update_count: u32,
+    /// The remaining updates for which a low delay has ruled out a longer route.
+    route_check_countdown: u32,
     /// The reads that wait for admission.
     queue: WaitQueue<oneshot::Sender<()>>,
     is_outage: bool,
@@ -142,6 +149,12 @@ impl Admission {
         self.state.lock().min_rate_update_count >= DRAIN_UPDATE_COUNT
     }
 
+    /// Returns whether it is limiting, and has seen no recent delay up to [`ROUTE_DELAY_RATIO`] meanwhile.
+    pub fn is_route_check_due(&self) -> bool {
+        let state = self.state.lock();
+        state.limit.is_some() && state.route_check_countdown == 0
+    }
+
     pub fn get_request_count(&self) -> usize {
         self.state.lock().request_count
     }
@@ -187,6 +200,11 @@ impl Admission {
         });
         state.min_rate_update_count =
             if is_min_rate { state.min_rate_update_count.saturating_add(1) } else { 0 };
+        state.route_check_countdown = match limit {
+            None => 0,
+            Some(_) if delay_ratio <= ROUTE_DELAY_RATIO => ROUTE_CHECK_UPDATE_COUNT,
+            Some(_) => state.route_check_countdown.saturating_sub(1),
+        };
         state.reserved_count *= RESERVATION_DECAY;
         (state.operation_count, state.peak_load) = (0, state.get_load());
         state.queue.retain(|read| !read.is_closed());

@@ -11,7 +11,7 @@ use qcf_protocol::oblivious::{RequestClass, RequestKind};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    admission::{Admission, MAX_DELAY_RATIO, Permit, UPDATE_INTERVAL},
+    admission::{Admission, MAX_DELAY_RATIO, Permit, ROUTE_DELAY_RATIO, UPDATE_INTERVAL},
     roster::Upstreams,
 };
 
@@ -106,7 +106,7 @@ impl CongestionControl {
             if is_probed {
                 for session in upstreams.borrow().list_server_sessions() {
                     path_ratios
-                        .push(get_path_ratio(session.get_delay(), session.get_steady_delay()));
+                        .push(self.get_path_ratio(session.get_delay(), session.get_steady_delay()));
                     send_ratios.push(session.get_send_backlog().get_ratio());
                     session.request_probe();
                 }
@@ -116,21 +116,23 @@ impl CongestionControl {
             update_admission("sends", &self.sends, send_ratios);
         }
     }
+
+    /// A steady delay above the target may be a longer route. So may one that holds the limit just under
+    /// the target, as a real overload does too. The limit then falls at its fastest, until the queue
+    /// drains or the minimum rate shows that there is none.
+    fn get_path_ratio(&self, delay: Duration, steady_delay: Option<Duration>) -> f64 {
+        let max_steady_ratio = if self.path.is_route_check_due() { ROUTE_DELAY_RATIO } else { 1.0 };
+        match steady_delay {
+            Some(delay) if delay > TARGET_PATH_DELAY.mul_f64(max_steady_ratio) => MAX_DELAY_RATIO,
+            _ => delay.div_duration_f64(TARGET_PATH_DELAY),
+        }
+    }
 }
 
 /// The probes miss the backlog of a connection that many operations share. The last of the memory is
 /// left to the streams that have been admitted.
 fn is_backlogged(reservation: &Reservation) -> bool {
     reservation.get_write_delay() > TARGET_PATH_DELAY || reservation.is_budget_low()
-}
-
-/// A delay that stays above the target while the limit falls may be a longer route. The limit then
-/// falls at its fastest, until the queue drains or the minimum rate shows that there is none.
-fn get_path_ratio(delay: Duration, steady_delay: Option<Duration>) -> f64 {
-    match steady_delay {
-        Some(delay) if delay > TARGET_PATH_DELAY => MAX_DELAY_RATIO,
-        _ => delay.div_duration_f64(TARGET_PATH_DELAY),
-    }
 }
 
 fn update_admission(subject: &str, admission: &Admission, delay_ratios: Vec<f64>) {
@@ -176,7 +178,8 @@ mod tests {
                 if control.path.is_at_min_rate() {
                     estimate.reset_base();
                 }
-                let ratio = get_path_ratio(estimate.get_delay(), estimate.get_steady_delay());
+                let ratio =
+                    control.get_path_ratio(estimate.get_delay(), estimate.get_steady_delay());
                 control.path.update_limit(ratio);
             }
         }
@@ -188,11 +191,64 @@ mod tests {
         assert_eq!(count_late_refusals(260).await, 0);
     }
 
-    /// journal/bug-reach-1.md
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the limit has settled below the demand")]
     async fn route_that_grows_by_just_under_the_target_causes_no_lasting_refusals() {
-        assert_eq!(count_late_refusals(198).await, 0, "the limit has settled below the demand");
+        for added_ms in 180..=200 {
+            assert_eq!(count_late_refusals(added_ms).await, 0, "{added_ms} ms were added");
+        }
+    }
+
+    /// Relays offer twice the capacity of a queue that they share, in steps of 10 ms for two minutes.
+    #[tokio::test(start_paused = true)]
+    async fn shared_queue_at_the_target_is_not_taken_for_a_longer_route() {
+        const CAPACITY: usize = 20;
+        const STEP_COUNT: usize = 12_000;
+        const ROUND_TRIP_STEPS: usize = 10;
+        const WARM_UP_STEPS: usize = 2000;
+        let class = RequestClass { is_first: true, kind: RequestKind::Send };
+        for relay_count in [1, 3, 10] {
+            let controls = Vec::from_iter((0..relay_count).map(|_| CongestionControl::new()));
+            // Each relay's estimate, and the step at which its probe returns.
+            let mut probes =
+                Vec::from_iter((0..relay_count).map(|_| (DelayEstimate::default(), None)));
+            let (mut queue, mut responses) = (VecDeque::new(), VecDeque::new());
+            let (mut served_count, mut max_delay_steps) = (0, 0);
+            for step in 0..STEP_COUNT {
+                let delay_steps = queue.len() / CAPACITY;
+                for (index, (estimate, probe_end)) in probes.iter_mut().enumerate() {
+                    let control = &controls[index];
+                    if probe_end.take_if(|end| *end == step).is_some() {
+                        estimate.finish_probe();
+                    }
+                    if step % 10 != index {
+                        continue;
+                    }
+                    if control.path.is_at_min_rate() {
+                        estimate.reset_base();
+                    }
+                    let ratio =
+                        control.get_path_ratio(estimate.get_delay(), estimate.get_steady_delay());
+                    control.path.update_limit(ratio);
+                    if probe_end.is_none() {
+                        estimate.start_probe();
+                        *probe_end = Some(step + ROUND_TRIP_STEPS + delay_steps);
+                    }
+                }
+                let offers = controls.iter().cycle().skip(step % relay_count).take(2 * CAPACITY);
+                queue.extend(offers.filter_map(|control| control.path.admit_request(class)));
+                responses.push_front(Vec::from_iter(queue.drain(..CAPACITY.min(queue.len()))));
+                responses.truncate(ROUND_TRIP_STEPS);
+                if step >= WARM_UP_STEPS {
+                    served_count += responses[0].len();
+                    max_delay_steps = max_delay_steps.max(delay_steps);
+                }
+                tokio::time::advance(Duration::from_millis(10)).await;
+            }
+            let utilization =
+                served_count as f64 / ((STEP_COUNT - WARM_UP_STEPS) * CAPACITY) as f64;
+            let summary = format!("{relay_count} relays: {utilization}, {max_delay_steps} steps");
+            assert!(utilization > 0.98 && max_delay_steps < 50, "{summary}");
+        }
     }
 
     #[test]
