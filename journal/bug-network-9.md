@@ -8,6 +8,6 @@
 
 **Fix.** The wait for a replacement that does not connect counts against the timeout, up to 3 s.
 
-**Cost.** Such a fetch has 9 s instead of 12 s for its stale result. If the paused relay is dialed first, the 0.4 s until the next dial, or about 2 s behind a proxy, are still link time.
+**Cost.** Such a fetch has 9 s instead of 12 s for its stale result. For a paused relay that is dialed first, see [dial-1](bug-dial-1.md).
 
 **Test.** `combined_faults::paused_relay_does_not_extend_the_timeout_of_a_fetch_in_an_outage` in `qcf-relay`.

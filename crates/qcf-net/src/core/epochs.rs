@@ -125,8 +125,8 @@ impl Operation {
     pub(super) async fn try_connect(&self) -> Result<(), ErrorKind> {
         self.state.suspension.start_heartbeat();
         let start = Instant::now();
-        // A replacement during an earlier call is no part of this attempt.
-        self.get_context().take_failed_replacement_time();
+        // A dial during an earlier call is no part of this attempt.
+        self.get_context().take_failed_dial_time();
         let connect = || self.core.0.transport.connect(self.get_context());
         let mut result = connect().await.map_err(|error| error.kind);
         if matches!(result, Err(ErrorKind::RelayUnavailable(_))) && self.ask_former_relays().await {
@@ -134,7 +134,7 @@ impl Operation {
             result = connect().await.map_err(|error| error.kind);
         }
         result?;
-        let failed_time = self.get_context().take_failed_replacement_time();
+        let failed_time = self.get_context().take_failed_dial_time();
         self.add_link_time(start.elapsed().saturating_sub(failed_time));
         self.follow_relay_epoch().await
     }

@@ -26,6 +26,8 @@ const PROXY_HANDSHAKE_STAGGER: Duration = Duration::from_secs(2);
 /// [`REPLACEMENT_ROUND_TRIP_COUNT`] measured round trips.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLACEMENT_ROUND_TRIP_COUNT: u32 = 5;
+/// The wait for overtaken dials takes this much of a step's timeout at most. It covers three paused relays.
+const MAX_OVERTAKEN_DIAL_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub struct Connector<'a> {
@@ -68,7 +70,7 @@ impl<'a> Connector<'a> {
                 Err(_) if is_replacement => {
                     let mut selection = selection.lock();
                     // The round trips of a slow link remain link time.
-                    selection.failed_replacement_time = start.elapsed().min(REPLACEMENT_TIMEOUT);
+                    selection.failed_dial_time += start.elapsed().min(REPLACEMENT_TIMEOUT);
                     selection.accept_outage();
                     continue;
                 }
@@ -131,10 +133,13 @@ impl<'a> Connector<'a> {
         let candidates = self.context.selection.lock().list_candidates(excluded);
         let mut stagger_factor = 1u32;
         let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
-        let mut errors = Vec::new();
+        let (start, mut errors) = (Instant::now(), Vec::new());
         loop {
+            let dial_start = Instant::now();
             dials.extend(undialed.next().map(|index| {
-                self.pool.connect_relay(index, self.context).map(move |result| (index, result))
+                self.pool
+                    .connect_relay(index, self.context)
+                    .map(move |result| (index, dial_start, result))
             }));
             let result = tokio::select! {
                 biased;
@@ -145,18 +150,27 @@ impl<'a> Connector<'a> {
                 }
             };
             match result {
-                Some((index, Ok(connection))) => {
+                Some((index, dial_start, Ok(connection))) => {
+                    self.record_overtaken_time(dial_start - start, dial_start.elapsed());
                     let overtaken = candidates.iter().take_while(|&&other| other != index);
                     overtaken.for_each(|&other| self.record_failure(other));
                     return Ok(connection);
                 }
-                Some((_, Err(error @ ErrorKind::ProxyUnavailable(_)))) => return Err(error),
-                Some((index, Err(error))) => {
+                Some((_, _, Err(error @ ErrorKind::ProxyUnavailable(_)))) => return Err(error),
+                Some((index, _, Err(error))) => {
                     excluded.push(index);
                     errors.push(error);
                 }
                 None => return Err(select_error(errors, self.pool.get_relay_count())),
             }
+        }
+    }
+
+    /// A dial that starts `wait` after the first and connects in a shorter `dial_time` shows that the link
+    /// did not cause that wait. Behind a proxy it has another circuit, and so shows nothing.
+    fn record_overtaken_time(self, wait: Duration, dial_time: Duration) {
+        if dial_time < wait && self.pool.proxy_address.is_none() {
+            self.context.selection.lock().failed_dial_time += wait.min(MAX_OVERTAKEN_DIAL_TIME);
         }
     }
 

@@ -106,9 +106,9 @@ impl OperationContext {
         self.meter.get_transfer_time() + self.get_queue_time()
     }
 
-    /// Returns the time spent on a replacement relay that did not connect, and resets it.
-    pub(crate) fn take_failed_replacement_time(&self) -> Duration {
-        std::mem::take(&mut self.selection.lock().failed_replacement_time)
+    /// Returns the time spent waiting for relays that did not connect, and resets it.
+    pub(crate) fn take_failed_dial_time(&self) -> Duration {
+        std::mem::take(&mut self.selection.lock().failed_dial_time)
     }
 
     pub(crate) fn get_queue_time(&self) -> Duration {

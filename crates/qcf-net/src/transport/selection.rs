@@ -26,8 +26,8 @@ pub struct RelaySelection {
     /// By relay index.
     claimed_epochs: HashMap<usize, u64>,
     pub admission: Admission,
-    /// The time spent on a replacement relay that did not connect.
-    pub failed_replacement_time: Duration,
+    /// The time spent waiting for relays that did not connect, which is no link time.
+    pub failed_dial_time: Duration,
 }
 
 /// A relay's unverified word that an epoch has started.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_net::{
     core::{Core, FetchPlan, Timing},
@@ -93,4 +93,21 @@ async fn paused_relay_does_not_extend_the_timeout_of_a_fetch_in_an_outage() {
     let operation = Core::new(network, transport, Timing::default()).start_operation();
     let result = timeout(Duration::from_millis(14_900), operation.fetch(&plan, drop)).await;
     result.expect("the wait for the paused relay extends the timeout").unwrap_err();
+}
+
+/// One fetch in four dials the running relay last, after 2.8 s.
+#[tokio::test]
+async fn paused_relays_that_are_dialed_first_do_not_extend_the_timeout_of_a_fetch() {
+    let mut cluster = Cluster::prepare(4);
+    (0..4).for_each(|index| cluster.start_relay(index));
+    let _pauses = join_all(cluster.relays[1..].iter().map(|relay| relay.pause())).await;
+    let network = &cluster.keys.network;
+    let plan = FetchPlan::new(network.select_mailbox(&Address::parse("a@news.example").unwrap()));
+    let run_fetch = async |_| {
+        let transport = Arc::new(cluster.create_transport(Pooling::PerOperation));
+        let operation = Core::new(network.clone(), transport, Timing::default()).start_operation();
+        let result = timeout(Duration::from_millis(14_700), operation.fetch(&plan, drop)).await;
+        result.expect("the dials of the paused relays extend the timeout").unwrap_err();
+    };
+    join_all((0..OPERATION_COUNT).map(run_fetch)).await;
 }
