@@ -28,19 +28,16 @@ pub(super) struct TransferMonitor<'a> {
     link: &'a ExitLink,
     /// Of the first failure since the last progress.
     failure_time: Option<Instant>,
-    /// Whether it counts in the link's `stalled_transfer_count`.
-    is_stalled: bool,
 }
 
 impl<'a> TransferMonitor<'a> {
     pub fn new(link: &'a ExitLink) -> Self {
-        Self { link, failure_time: None, is_stalled: false }
+        Self { link, failure_time: None }
     }
 
-    /// Only the last stalled transfer unblocks the link. Another's parts may be smaller, or go in the
-    /// other direction.
+    /// Only the last stalled transfer unblocks the link, however briefly the others have stalled. Its own
+    /// parts may be smaller than theirs, or go in the other direction.
     pub fn record_progress(&mut self) {
-        self.failure_time = None;
         if self.end_stall() {
             self.link.is_blocked.store(false, Relaxed);
         }
@@ -48,20 +45,18 @@ impl<'a> TransferMonitor<'a> {
 
     /// For a failed part, after which the exit has answered a small call.
     pub fn record_failure(&mut self, exit: &PublicKey) {
-        if self.failure_time.get_or_insert_with(Instant::now).elapsed() < FAILURE_DURATION {
-            return;
-        }
-        if !std::mem::replace(&mut self.is_stalled, true) {
+        let failure_time = self.failure_time.get_or_insert_with(|| {
             self.link.stalled_transfer_count.fetch_add(1, Relaxed);
-        }
-        if !self.link.is_blocked.swap(true, Relaxed) {
+            Instant::now()
+        });
+        if failure_time.elapsed() >= FAILURE_DURATION && !self.link.is_blocked.swap(true, Relaxed) {
             tracing::error!(%exit, "the link to an exit passes only small calls; offering no slot with it");
         }
     }
 
     /// Returns whether this was the link's last stalled transfer.
     fn end_stall(&mut self) -> bool {
-        std::mem::take(&mut self.is_stalled)
+        self.failure_time.take().is_some()
             && self.link.stalled_transfer_count.fetch_sub(1, Relaxed) == 1
     }
 }
@@ -128,6 +123,22 @@ mod tests {
             assert!(link.is_blocked.load(Relaxed));
             monitor.record_progress();
         }
+        assert!(!link.is_blocked.load(Relaxed));
+    }
+
+    /// A batch waits behind answers on a shared connection, and may be the first to fail for 30 s.
+    #[tokio::test(start_paused = true)]
+    async fn transfer_that_has_blocked_the_link_does_not_open_it_while_another_fails() {
+        let (link, exit) =
+            (ExitLink::new(Duration::from_millis(100)), create_mix_key(0).get_public_key());
+        let [mut batch, mut answers] = [(); 2].map(|()| TransferMonitor::new(&link));
+        batch.record_failure(&exit);
+        answers.record_failure(&exit);
+        tokio::time::advance(FAILURE_DURATION).await;
+        batch.record_failure(&exit);
+        batch.record_progress();
+        assert!(link.is_blocked.load(Relaxed));
+        answers.record_progress();
         assert!(!link.is_blocked.load(Relaxed));
     }
 }

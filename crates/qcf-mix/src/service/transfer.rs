@@ -38,7 +38,7 @@ pub(super) struct ExitLink {
     pub slots: Semaphore,
     /// Whether the link passes only small calls.
     pub is_blocked: AtomicBool,
-    /// The running transfers that have blocked the link, and moved no part since.
+    /// The running transfers that have failed, and moved no part since.
     pub stalled_transfer_count: AtomicUsize,
     batch_parts: LinkWindow,
     answer_parts: LinkWindow,
