@@ -15,3 +15,14 @@ At a host load of 155 to 160, the same script saved all 6,781 sends and the slow
 **Cost.** A real overload is drained every 15 s or so. In a simulated queue with 1, 3 and 10 relays, utilization fell from 100% to 99.8%, and the highest delay rose from 270 to 370 ms.
 
 **Test.** `route_that_grows_by_just_under_the_target_causes_no_lasting_refusals` in `qcf-relay`. `shared_queue_at_the_target_is_not_taken_for_a_longer_route` bounds the cost.
+
+**Overload.** `benchmarks/overload.py`, before and after side by side, as goodput a second.
+
+| Case | Host load | Generator's p99 delay, s | Before | After |
+|---|---|---|---|---|
+| `fetch 160 --relay-mbit 500` | 116; 128 | 0.1; 0.6 to 1.5 | 98; 95 | 98; 94 |
+| `fetch 110 --relay-mbit 300 --duration-s 30` | 139 | 0.2 to 0.3 | 57 | 56 |
+| Four runs of 30 s on those links, with a late generator | 160 to 250 | 5 to 18 | 83; 72; 54; 74 | 69; 50; 46; 70 |
+
+The last row measures a starved host, but all four pairs point the same way, and 12 of 18,000 fetches were stale or failed after the fix against 1 before. A delay that others' use of the CPU causes may
+prolong the drain. Overload of the CPU has yet to be compared on a quiet host. With relays at 4 Mbit/s and mixed load, two runs each completed 1,499 and 1,579 fetches against 1,459 and 1,516 before.
