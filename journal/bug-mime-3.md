@@ -26,7 +26,7 @@ The two changes were not run separately on real processes.
 **Cost.** With the limit, that case takes 97 to 99 s against 95 s. At 1 Mbit/s and a round trip of 6 s, it took 76 s against 70 s, in one run each.
 A false attestation among the first f + 1 costs an upload and its refusal before the polls continue.
 
-**Not changed.** Step 3. If a circuit stalls during an upload at under 41 kbit/s, two connections may still overload the link. That was not tried.
+**Not changed.** Step 3. See [pacer-1](bug-pacer-1.md).
 
 **Tests.** Each fails without its fix: `acknowledgement_behind_a_download_causes_no_burst_of_slices` in `qcf-channel`, and `proof_is_uploaded_only_with_enough_attestations` and
 `proof_at_one_intake_reports_the_missing_attestation_without_an_upload` in `qcf-server`'s registration tests.

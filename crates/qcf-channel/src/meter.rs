@@ -33,7 +33,12 @@ struct State {
     pause_end: Option<Instant>,
     upload_time: Duration,
     upload_round: Option<UploadRound>,
+    /// The connections that await the acknowledgement of a round.
+    uploader_count: u32,
 }
+
+/// Counts one connection as uploading, until it is dropped.
+pub(crate) struct Uploader<'a>(&'a LinkMeter);
 
 /// Bytes that have been sent, and that the next hop has not acknowledged.
 #[derive(Debug)]
@@ -75,6 +80,15 @@ impl LinkMeter {
         let initial_transfer_time = state.get_transfer_time();
         state.upload_round =
             Some(UploadRound { start: Instant::now(), initial_transfer_time, max_time });
+    }
+
+    pub(crate) fn add_uploader(&self) -> Uploader<'_> {
+        self.0.lock().uploader_count += 1;
+        Uploader(self)
+    }
+
+    pub(crate) fn get_uploader_count(&self) -> u32 {
+        self.0.lock().uploader_count
     }
 
     /// Raises the limit of [`Self::start_upload`] by `duration`.
@@ -135,6 +149,12 @@ impl LinkMeter {
     pub fn record_response(&self) {
         let state = &mut *self.0.lock();
         (state.transfer_time, state.partial_response) = (state.get_transfer_time(), None);
+    }
+}
+
+impl Drop for Uploader<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().uploader_count -= 1;
     }
 }
 

@@ -29,6 +29,8 @@ const TARGET_ROUND_TIME: Duration = Duration::from_secs(1);
 /// An acknowledgement may wait behind a long response. Meanwhile one slice leaves in this time, which
 /// the slowest link carries, so that the listener sees progress.
 const MAX_SLICE_INTERVAL: Duration = Duration::from_secs(1);
+/// Connections that share a link share that rate too, but only this many: a listener needs 8 KiB in 10 s.
+const MAX_SLICE_INTERVAL_FACTOR: u32 = 2;
 /// A round is link time for this many times as long as its bytes take at the lowest bandwidth, which
 /// allows for framing and for other traffic.
 const LINK_TIME_FACTOR: u32 = 2;
@@ -124,15 +126,17 @@ impl UploadPacer {
         let first_send_time = self.window.lock().first_send_time.take().unwrap_or(start);
         self.window.lock().silence_allowance = max_time.min(MAX_SILENCE_ALLOWANCE);
         meter.start_upload(LINK_TIME_FACTOR * max_time);
-        let mut ping = std::pin::pin!(ping);
+        let (mut ping, _uploader) = (std::pin::pin!(ping), meter.add_uploader());
         let output = loop {
-            match timeout(MAX_SLICE_INTERVAL, &mut ping).await {
+            let interval =
+                MAX_SLICE_INTERVAL * meter.get_uploader_count().min(MAX_SLICE_INTERVAL_FACTOR);
+            match timeout(interval, &mut ping).await {
                 Ok(output) => break output,
                 Err(_) if self.free_slices.available_permits() > 0 => {}
                 Err(_) => {
                     self.window.lock().slice_count += 1;
                     self.free_slices.add_permits(1);
-                    meter.extend_upload(MAX_SLICE_INTERVAL);
+                    meter.extend_upload(interval);
                 }
             }
         };
@@ -166,6 +170,9 @@ impl UploadPacer {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
     use tokio::{io::duplex, time::sleep};
 
     use super::*;
@@ -191,5 +198,50 @@ mod tests {
         }
         let burst_time = get_max_transfer_time(pacer.get_sent_count() * SLICE_BYTES);
         assert!(!burst_time.is_zero() && burst_time <= MAX_SILENCE_ALLOWANCE, "{burst_time:?}");
+    }
+
+    /// An operation uploads on two connections once a stalled one moves again.
+    #[tokio::test(start_paused = true)]
+    async fn two_connections_build_no_growing_queue_on_the_slowest_link() {
+        // The time at which the link will have carried every slice so far.
+        let (meter, link_end) = (LinkMeter::default(), Cell::new(Instant::now()));
+        let run_upload = async |_| {
+            let (near_end, _far_end) = duplex(1 << 10);
+            let (mut sender, _connection) = h2::client::handshake(near_end).await.unwrap();
+            let request = http::Request::post("https://qcf/").body(()).unwrap();
+            let (_response, mut stream) = sender.send_request(request, false).unwrap();
+            let (pacer, start) = (UploadPacer::default(), Instant::now());
+            let mut round_time = Duration::ZERO;
+            let run_rounds = async {
+                let mut queued_count = 0;
+                while start.elapsed() < Duration::from_secs(120) {
+                    pacer.wait_for_slices().await;
+                    let queue_slices = |count: usize| {
+                        let time = get_max_transfer_time(count * SLICE_BYTES);
+                        link_end.set(link_end.get().max(Instant::now()) + time);
+                    };
+                    queue_slices(pacer.get_sent_count() - std::mem::take(&mut queued_count));
+                    let (round_start, ping_end) = (Instant::now(), link_end.get());
+                    let ping = async {
+                        while Instant::now() < ping_end {
+                            sleep(Duration::from_millis(10)).await;
+                            let count = pacer.get_sent_count();
+                            queue_slices(count - std::mem::replace(&mut queued_count, count));
+                        }
+                    };
+                    pacer.run_round(&meter, ping).await;
+                    round_time = round_start.elapsed();
+                }
+            };
+            tokio::select! {
+                biased;
+                () = pacer.send_body(&mut stream, vec![0; 1 << 20].into()) => panic!("the body has ended"),
+                () = run_rounds => {}
+            }
+            round_time
+        };
+        for last_round_time in join_all((0..2).map(run_upload)).await {
+            assert!(last_round_time <= MAX_SILENCE_ALLOWANCE, "{last_round_time:?}");
+        }
     }
 }
