@@ -46,6 +46,8 @@ pub enum InputError {
     DraftBeingSent,
     #[error("the draft has been deleted, so this call sent nothing")]
     DraftDeleted,
+    #[error("the draft has been edited elsewhere meanwhile, so this call sent nothing")]
+    DraftChanged,
     #[error("the profile has no registered address; register one first")]
     NotRegistered,
     #[error("the profile's registration has run out; register the address again")]

@@ -89,11 +89,12 @@ impl Client {
         stop: impl Future<Output = ()>,
     ) -> Result<SendReport, Error> {
         let (client, owned_draft) = (self.clone(), draft.clone());
+        let base_draft = options.base_draft.clone();
         let (status_sender, status) = oneshot::channel();
         let claim = crate::blocking::run_blocking(move || {
             // A read does not wait for a writer that has not begun its commit.
             let _ = status_sender.send(client.profile.get_draft_status(&owned_draft.id));
-            client.claim_draft(owned_draft)
+            client.claim_unchanged_draft(owned_draft, base_draft)
         });
         let mut stop = pin!(maybe_done(stop));
         let claim_timeout = async {
@@ -142,9 +143,25 @@ impl Client {
     /// Stores `draft` as being sent, and blocks on the disk. A caller whose future may be dropped at
     /// once takes this first step of a send by itself, so that the profile has the note.
     pub fn claim_draft(&self, draft: Draft) -> Result<ClaimedDraft, Error> {
+        self.claim_unchanged_draft(draft, None)
+    }
+
+    /// See [`SendOptions::with_base_draft`].
+    fn claim_unchanged_draft(
+        &self,
+        draft: Draft,
+        base_draft: Option<Draft>,
+    ) -> Result<ClaimedDraft, Error> {
         // One transaction, so that a later deletion of the request which `draft` answers cancels it.
         let (checked_draft, attempt) = self.profile.write(|transaction| {
             transaction.check_proxy(&self.core)?;
+            if let Some(base_draft) = &base_draft
+                && let Some(DraftStatus::Unsent(stored)) =
+                    transaction.get_draft_status(&draft.id)?
+                && ![base_draft, &draft].contains(&&stored)
+            {
+                return Ok(Err(InputError::DraftChanged));
+            }
             match transaction.check_draft(&draft)? {
                 Ok(checked) => Ok(transaction
                     .start_sending(&self.profile, &draft)?

@@ -4,6 +4,8 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use qcf_protocol::Digest;
 
+use super::Draft;
+
 /// How to send. The default waits for the receipt.
 ///
 /// ```no_run
@@ -18,6 +20,7 @@ use qcf_protocol::Digest;
 #[derive(Clone, Default)]
 pub struct SendOptions {
     pub(super) skips_receipt: bool,
+    pub(super) base_draft: Option<Draft>,
     on_progress: Option<Arc<dyn Fn(SendProgress) + Send + Sync>>,
 }
 
@@ -39,6 +42,12 @@ impl SendOptions {
     /// sync, watch or [`Client::resolve_outbox`](crate::Client::resolve_outbox) collects the receipt.
     pub fn without_waiting(self) -> Self {
         Self { skips_receipt: true, ..self }
+    }
+
+    /// Names the version of the draft that the caller has last read or stored. The send then fails with
+    /// [`InputError::DraftChanged`](crate::InputError) instead of replacing another editor's text.
+    pub fn with_base_draft(self, base_draft: Draft) -> Self {
+        Self { base_draft: Some(base_draft), ..self }
     }
 
     /// Calls `on_progress` on the task that runs the send. It must return at once.

@@ -206,3 +206,32 @@ fn profile_that_others_can_read_is_listed_on_a_read_only_disk() {
     }
     run_on_read_only_disk(r#""$0" inbox --json --profile "$1""#).expect_json(0);
 }
+
+#[test]
+fn send_that_waits_for_input_overwrites_no_text_of_another_editor() {
+    use qcf_client::{Draft, Recipient};
+    const MISTYPED_ADDRESS: &str = "ada@gmial.com";
+    let cluster = TestCluster::launch(4);
+    let create_recipient = || Recipient::Address { address: REPORTER.into(), is_named: false };
+    for (index, input) in ["n\n", "y\n", "typed text\n\x04"].into_iter().enumerate() {
+        let source = cluster.create_client(&format!("source-{index}"));
+        let profile = source.open_client().get_profile().clone();
+        let (stored, is_edit) = (Draft::new(create_recipient(), "first text"), index == 2);
+        let id = stored.id.to_string();
+        let (arguments, prompt) = if is_edit {
+            profile.save_draft(&stored).unwrap();
+            (["send", "--draft", &id, "--edit"], "Ctrl-D")
+        } else {
+            (["send", MISTYPED_ADDRESS, "--note", "first text"], "[y/N]")
+        };
+        let mut terminal = Terminal::spawn(source.build_command(&arguments), 80);
+        terminal.wait_for_text(prompt);
+        let id = profile.list_drafts().unwrap()[0].id;
+        profile.save_draft(&Draft { id, ..Draft::new(create_recipient(), "saved text") }).unwrap();
+        terminal.input.write_all(input.as_bytes()).unwrap();
+        terminal.expect_exit(2);
+        let notes = Vec::from_iter(profile.list_drafts().unwrap().into_iter().map(|it| it.note));
+        assert_eq!(notes, ["saved text", "typed text"][..1 + usize::from(is_edit)]);
+        assert!(profile.list_outbox().unwrap().is_empty());
+    }
+}

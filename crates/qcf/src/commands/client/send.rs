@@ -101,6 +101,19 @@ enum Mode {
     Temporary(Format),
 }
 
+/// The text of a command, which another editor may change in the profile while the command waits.
+struct DraftEdit {
+    draft: Draft,
+    /// The version of `draft` that the command has last read or stored. It overwrites no other.
+    base: Option<Draft>,
+}
+
+impl From<Draft> for DraftEdit {
+    fn from(draft: Draft) -> Self {
+        Self { draft, base: None }
+    }
+}
+
 pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
     let common = &arguments.common;
     if arguments.named {
@@ -109,15 +122,16 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
     if let Some(prefix) = &arguments.draft {
         return common.run(Mode::StoredDraft, |profile| {
             let (mut draft, unknown_id) = find_draft(profile, prefix)?;
+            let base = Some(draft.clone());
             let copy_id = profile.find_unknown_copy(&draft).map_err(convert_error)?;
             let offer =
                 unknown_id.or(copy_id).map(|id| describe_resend(&format_search_command(&id)));
             offer.map_or(Ok(()), |offer| common.confirm_doubts(&offer))?;
             arguments.change_recipient(&mut draft.recipient)?;
-            match arguments.edit || common.note.is_some() {
-                true => Ok(Draft { id: draft.id, ..common.create_draft(draft.recipient)? }),
-                false => Ok(draft),
+            if arguments.edit || common.note.is_some() {
+                draft = Draft { id: draft.id, ..common.create_draft(draft.recipient)? };
             }
+            Ok(DraftEdit { draft, base })
         });
     }
     let text = read_address_text(arguments.address.as_deref())?;
@@ -135,17 +149,17 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             let draft = create_draft(text).ok().filter(|draft| !draft.note.trim().is_empty());
             let client = draft.as_ref().and_then(|_| common.client.open_client().ok());
             let Some((draft, client)) = draft.zip(client) else { return Err(error) };
-            return Err(keep_draft_after(error, client.get_profile(), &draft));
+            return Err(keep_draft_after(error, client.get_profile(), &draft.into()));
         }
     };
     let mode = if arguments.temporary { Mode::Temporary(format) } else { Mode::NewNote };
-    common.run(mode, |_| create_draft(address))
+    common.run(mode, |_| create_draft(address).map(Into::into))
 }
 
 pub fn run_reply(arguments: ReplyArguments) -> CommandResult {
     arguments.common.run(Mode::NewNote, |profile| {
         let request_id = profile.find_id(&arguments.id).map_err(convert_error)?;
-        arguments.common.create_draft(Recipient::SenderOf { request_id })
+        arguments.common.create_draft(Recipient::SenderOf { request_id }).map(Into::into)
     })
 }
 
@@ -194,8 +208,9 @@ fn find_draft(profile: &Profile, prefix: &str) -> Result<(Draft, Option<Digest>)
 }
 
 /// Stores the text of a send that has not started. Returns the id of the draft that holds it, unless
-/// there is no text, or that same text is being sent, was sent or was deleted.
-fn keep_draft(profile: &Profile, draft: &Draft) -> Result<Option<Digest>, ProfileError> {
+/// there is no text, or that same text is being sent, was sent, was deleted or was edited elsewhere.
+fn keep_draft(profile: &Profile, edit: &DraftEdit) -> Result<Option<Digest>, ProfileError> {
+    let (draft, base) = (&edit.draft, edit.base.as_ref());
     if profile.is_temporary() || draft.note.trim().is_empty() {
         return Ok(None);
     }
@@ -203,24 +218,25 @@ fn keep_draft(profile: &Profile, draft: &Draft) -> Result<Option<Digest>, Profil
     if let Some(copy) = profile.list_drafts()?.into_iter().find(is_copy) {
         return Ok(Some(copy.id));
     }
-    match profile.save_draft(draft)? {
-        DraftStatus::Unsent(_) => Ok(Some(draft.id)),
+    match profile.save_draft_if(draft, |stored| Some(stored) == base)? {
+        DraftStatus::Unsent(stored) if stored == *draft => Ok(Some(draft.id)),
+        DraftStatus::Unsent(_) if base == Some(draft) => Ok(None),
         DraftStatus::Deleted => Ok(None),
         DraftStatus::Sent { record_id }
             if profile.get_sent_draft(&record_id)?.as_ref().is_some_and(is_copy) =>
         {
             Ok(None)
         }
-        DraftStatus::Sending(_) | DraftStatus::Sent { .. } => {
-            keep_draft(profile, &Draft::new(draft.recipient.clone(), &draft.note))
+        DraftStatus::Unsent(_) | DraftStatus::Sending(_) | DraftStatus::Sent { .. } => {
+            keep_draft(profile, &Draft::new(draft.recipient.clone(), &draft.note).into())
         }
     }
 }
 
-/// Keeps `draft`, whose send has failed with `error`, and adds where it is to that error.
-fn keep_draft_after(error: CommandError, profile: &Profile, draft: &Draft) -> CommandError {
-    let Ok(Some(id)) = keep_draft(profile, draft) else { return error };
-    let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(draft));
+/// Keeps `edit`, whose send has failed with `error`, and adds where it is to that error.
+fn keep_draft_after(error: CommandError, profile: &Profile, edit: &DraftEdit) -> CommandError {
+    let Ok(Some(id)) = keep_draft(profile, edit) else { return error };
+    let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(&edit.draft));
     let cause = anyhow!(
         "{cause:#}\nThe note is kept as a draft: `qcf outbox` shows it, `qcf send [ADDRESS] --draft {id}{option} \
          [--edit]` sends it, and `qcf delete {id}` erases it."
@@ -264,9 +280,10 @@ impl CommonArguments {
     fn confirm_draft(
         &self,
         client: &Client,
-        draft: &Draft,
+        edit: &mut DraftEdit,
         mode: Mode,
     ) -> Result<(), CommandError> {
+        let draft = &edit.draft;
         // A script may well send one text several times.
         let copy_id = match mode == Mode::NewNote && is_interactive() {
             true => client.get_profile().find_unknown_copy(draft).map_err(convert_error)?,
@@ -279,7 +296,9 @@ impl CommonArguments {
             return Ok(());
         }
         // The user may answer with Ctrl-C.
-        keep_draft(client.get_profile(), draft).map_err(convert_error)?;
+        if keep_draft(client.get_profile(), edit).map_err(convert_error)? == Some(draft.id) {
+            edit.base = Some(draft.clone());
+        }
         self.confirm_doubts(&texts.join(" "))
     }
 
@@ -295,20 +314,21 @@ impl CommonArguments {
     fn run(
         &self,
         mode: Mode,
-        get_draft: impl FnOnce(&Profile) -> Result<Draft, CommandError>,
+        get_draft: impl FnOnce(&Profile) -> Result<DraftEdit, CommandError>,
     ) -> CommandResult {
         self.receipt.as_deref().map(check_receipt_path).transpose()?;
         let client = self.client.open_client_in(matches!(mode, Mode::Temporary(_)))?;
         client.get_privacy_warning().iter().for_each(print_warning);
-        let draft = get_draft(client.get_profile())?;
-        self.send_draft(&client, &draft, mode)
-            .map_err(|error| keep_draft_after(error, client.get_profile(), &draft))
+        let mut edit = get_draft(client.get_profile())?;
+        self.send_draft(&client, &mut edit, mode)
+            .map_err(|error| keep_draft_after(error, client.get_profile(), &edit))
     }
 
-    fn send_draft(&self, client: &Client, draft: &Draft, mode: Mode) -> CommandResult {
+    fn send_draft(&self, client: &Client, edit: &mut DraftEdit, mode: Mode) -> CommandResult {
         let (is_temporary, known_warning) =
             (client.get_profile().is_temporary(), client.get_privacy_warning());
-        self.confirm_draft(client, draft, mode)?;
+        self.confirm_draft(client, edit, mode)?;
+        let draft = &edit.draft;
         let mut words = None;
         let report = block_on(async {
             if let Mode::Temporary(format) = mode {
@@ -319,6 +339,7 @@ impl CommonArguments {
             }
             let (options, termination) =
                 (create_options(!self.no_wait, is_temporary), listen_for_termination()?);
+            let options = options.with_base_draft(edit.base.as_ref().unwrap_or(draft).clone());
             client.send_with_options(draft, &options, termination).await.map_err(convert_error)
         })?;
         // The network file may be older than the slot's settings.
