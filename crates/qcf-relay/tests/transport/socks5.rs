@@ -3,7 +3,7 @@
 use std::{collections::HashSet, net::SocketAddr, time::Duration};
 
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
-use qcf_net::transport::RelayTransport;
+use qcf_net::transport::{RelayTransport, Transport};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -112,4 +112,23 @@ async fn microsocks_carries_requests_and_failures_name_their_party() {
     cluster.relays[0].kill();
     let error = fetch().await.unwrap_err();
     assert!(matches!(error.kind, ErrorKind::RelayUnavailable(_)), "{error:?}");
+}
+
+/// journal/bug-browser-4.md
+#[tokio::test]
+#[should_panic(expected = "the only relay is not dialed on a new circuit")]
+async fn circuit_that_stalls_before_the_handshake_is_replaced_with_a_single_relay() {
+    let cluster = Cluster::start(1);
+    let (mut proxy, (sender, _reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
+    let relays = vec![cluster.relays[0].get_address()];
+    proxy.start(|listener| async move {
+        let _stalled = listener.accept().await?;
+        serve_socks5(listener, relays, sender).await
+    });
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    // Another relay would be dialed after 8 s.
+    let result =
+        timeout(Duration::from_secs(20), transport.connect(&cluster.create_context())).await;
+    result.ok().and_then(Result::ok).expect("the only relay is not dialed on a new circuit");
 }
