@@ -7,7 +7,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use qcf_net::retry::Backoff;
-use qcf_protocol::{Descriptor, Request, Response, Slot};
+use qcf_protocol::{Descriptor, Request, Response, ServerIndex, Slot};
 use tokio::time::{sleep, timeout};
 
 use super::Service;
@@ -15,6 +15,9 @@ use crate::{AgreedTime, Result};
 
 /// After it, a query starts again with the latest roster.
 const QUERY_TIMEOUT_ROUND_TRIP_COUNT: u32 = 300;
+/// A server that names no count directly within this time is also asked through a relay. An exit delivers
+/// with f + 1 gateways, but f of those may be faulty.
+const RELAY_DELAY_ROUND_TRIP_COUNT: u32 = 50;
 /// Each asks every server. With default slots an exit holds 5 keys at most.
 const MAX_QUERY_COUNT: usize = 8;
 
@@ -35,8 +38,14 @@ impl Service {
         while self.clock.wait_for_time().await.now_ms <= time.get_batch_deadline_ms(&slot) {
             let network = self.core.get_network();
             let (roster, claims) = (&network.get_config().roster, FuturesUnordered::new());
-            for member in &roster.members {
-                claims.push(self.fetch_pass_count(&member.descriptor, &request));
+            let (epoch, request) = (network.get_config().epoch, &request);
+            for (index, member) in (0..).zip(&roster.members) {
+                claims.push(async move {
+                    tokio::select! {
+                        count = self.fetch_pass_count(&member.descriptor, request) => count,
+                        count = self.fetch_pass_count_through_relay(epoch, index, request) => count,
+                    }
+                });
             }
             let claim =
                 find_honest_claim(claims.map(|count| count > max_count), roster.get_fault_limit());
@@ -62,6 +71,25 @@ impl Service {
             }
             let delay = backoff.draw_delay(&mut rand::rng());
             sleep(delay).await;
+        }
+    }
+
+    /// Like [`Self::fetch_pass_count`], for the server at `index` in the roster of `epoch`.
+    async fn fetch_pass_count_through_relay(
+        &self,
+        epoch: u64,
+        index: ServerIndex,
+        request: &Request,
+    ) -> u64 {
+        loop {
+            sleep(RELAY_DELAY_ROUND_TRIP_COUNT * self.core.get_timing().round_trip).await;
+            let response = self.core.start_operation().call(index, request).await;
+            // In a later roster `index` may name a server that has been counted already.
+            if let Ok(Response::PassCount(count)) = response
+                && self.core.get_network().get_config().epoch == epoch
+            {
+                return count;
+            }
         }
     }
 }

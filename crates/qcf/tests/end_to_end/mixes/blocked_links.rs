@@ -129,6 +129,31 @@ fn exit_whose_uplink_passes_no_group_takes_no_senders_until_it_does() {
     check_blocked_exit(|_, faults| faults.is_dropping_large_requests.store(true, Relaxed));
 }
 
+/// One of the f + 1 gateways that the exit reaches is down, so only one names a pass count directly.
+#[test]
+fn restarted_exit_that_reaches_few_gateways_releases_the_slot_of_its_stored_key() {
+    let (cluster, sender, faults) = launch_cluster_with_cover(1);
+    let servers = &cluster.get_topology().servers;
+    insert_server_proxies(&cluster, |gateway| {
+        let is_firewalled = servers[2..].iter().any(|it| it.gateway.listen == gateway.listen);
+        start_proxy(
+            &sender.runtime,
+            gateway,
+            if is_firewalled { faults.clone() } else { Arc::default() },
+        )
+    });
+    assert!(sender.collect_receipt(&sender.upload_record(false)));
+    let upload = sender.upload_with_hook(Duration::from_secs(8), |_| true);
+    cluster.list_mixes()[0].kill().unwrap();
+    // The relays keep their connections.
+    faults.is_refusing_connections.store(true, Relaxed);
+    cluster.kill_servers(&[1]);
+    cluster.list_mixes()[0]
+        .spawn(&cluster.get_qcf_program().unwrap().with_arguments(&["mix"]))
+        .unwrap();
+    assert!(sender.collect_receipt(&upload));
+}
+
 fn check_blocked_entries(get_fault: fn(&Faults) -> &AtomicBool) {
     let (cluster, sender, faults) = launch_cluster_with_cover(2);
     insert_mix_proxies(&cluster, |_, gateway| {
