@@ -4,6 +4,7 @@ use std::{collections::VecDeque, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use qcf_net::{blocking::run_blocking, core::Core};
+use qcf_protocol::Network;
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -16,6 +17,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 /// While the servers give no checkpoint, a new request starts this often. Each backs off by seconds,
 /// and every sender waits for two mixes to get the first block after an outage.
 const OUTAGE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+const RELAY_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each checkpoint gives a lower bound of the time, late by its way to the mix. The clock takes the
 /// best of this many, so a drift of the local timer does not add up.
 const SAMPLE_COUNT: usize = 8;
@@ -108,17 +110,28 @@ impl Clock {
                 self.set_time(AgreedTime { network, checkpoint_ms, now_ms });
                 sleep(CHECKPOINT_INTERVAL.min(period / 4)).await;
             } else {
-                // A change may have replaced every relay. The next attempt does not wait for this.
+                // The next attempt does not wait for this.
                 let query_core = core.clone();
                 while queries.try_join_next().is_some() {}
                 if queries.is_empty() {
-                    queries
-                        .spawn(async move { query_core.fetch_transitions_from_gateways().await });
+                    queries.spawn(fetch_transitions(query_core));
                 }
                 sleep(core.get_timing().round_trip).await;
             }
         }
     }
+}
+
+/// After a missed change, every relay that `core` knows may be gone, or every server may be down.
+async fn fetch_transitions(core: Core) {
+    let ask_relay = async {
+        // A relay states its epoch only in a handshake, and `core` keeps its connections.
+        let client = Core::with_standard_transport(Network::clone(&core.get_network()), None, None);
+        let _ = timeout(RELAY_QUERY_TIMEOUT, client.start_operation().update_network()).await;
+        let (core, transitions) = (core.clone(), client.get_network().list_transitions());
+        let _ = run_blocking(move || core.add_transitions(transitions)).await;
+    };
+    tokio::join!(core.fetch_transitions_from_gateways(), ask_relay);
 }
 
 /// Starts `request` every [`OUTAGE_REQUEST_INTERVAL`], and returns the first result.

@@ -348,6 +348,31 @@ fn removal_of_the_only_running_relay_is_not_submitted() {
     assert_eq!(submit().expect_json(0)["epoch"], 1);
 }
 
+/// In a roster that has grown, every server that the mix knows may be among the f that are down.
+#[test]
+fn mix_gets_a_missed_change_from_a_relay_while_no_server_answers() {
+    let cluster = TestCluster::launch(4);
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    // The handshake of a first connection to another relay would state the epoch.
+    cluster.get_layout().get_relay(1).kill().unwrap();
+    cluster.create_client("source").send(ADDRESS, "before");
+    let mix = cluster.get_layout().get_mix(0);
+    mix.pause().unwrap();
+    cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let core = Core::with_standard_transport(network, None, None);
+    wait_until("the relay has the change", || {
+        let _ = runtime.block_on(core.start_operation().update_network());
+        core.get_network().get_config().epoch == 1
+    });
+    cluster.kill_servers(&[0, 1, 2, 3]);
+    mix.resume().unwrap();
+    wait_until("the mix has the change", || {
+        let text = qcf::admin_client::fetch_text(cluster.get_topology().mixes[0].admin, "/status");
+        serde_json::from_str::<Value>(&text.unwrap_or_default()).is_ok_and(|it| it["epoch"] == 1)
+    });
+}
+
 /// Writes `current.toml`, the network file of `epoch`.
 fn export_network(cluster: &TestCluster, epoch: u64) {
     let export = "server export-network --config server-0/config.toml --output current.toml";
