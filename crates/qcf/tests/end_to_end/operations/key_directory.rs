@@ -98,3 +98,22 @@ fn start_and_check_refuse_a_key_directory_of_another_network() {
     let checks = run_command("check").expect_json(1)["checks"].to_string();
     assert!(checks.contains(expected), "{checks}");
 }
+
+/// This is the state between the erasure of the old keys and the write of the change.
+#[test]
+fn check_reports_no_lost_share_after_a_handover_that_it_has_not_seen() {
+    let cluster = TestCluster::launch(4);
+    let config = cluster.load_server_config(0).unwrap();
+    let first_network = fs::read(&config.network_file).unwrap();
+    cluster.replace_servers(&[], |_| Ok(())).unwrap();
+    wait_for_change(&cluster, 0);
+    cluster.stop().unwrap();
+    fs::write(&config.network_file, first_network).unwrap();
+    fs::remove_file(config.key_directory.join("network.toml")).unwrap();
+    let command = QcfCommand::new(&["server", "check"]);
+    let command = command.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
+    // The mail sink is stopped too.
+    let checks = command.run_json().expect_json(1)["checks"].clone();
+    let keys = checks.as_array().unwrap().iter().find(|check| check["name"] == "keys").unwrap();
+    assert_eq!(keys["result"], "warning", "{keys}");
+}

@@ -264,8 +264,20 @@ fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
     let index = roster.find_index(&identity).ok_or_else(|| {
         anyhow!("the identity key {identity} in {directory} is not in roster version {version}")
     })?;
+    let has_keys = keys.load_roster_keys(roster)?.is_some();
+    // A handover since `network` was read has erased the keys of `roster`.
+    if !has_keys && let Some(handover) = keys.load_pending_handover(network.get_config())? {
+        let next_version = handover.roster.version;
+        return Ok((
+            CheckStatus::Warning,
+            format!(
+                "the keys are only for roster version {next_version}, whose handover is pending or \
+                 has just happened; check again"
+            ),
+        ));
+    }
     ensure!(
-        keys.load_roster_keys(roster)?.is_some(),
+        has_keys,
         "{directory} holds no share or signing key for roster version {version}; a reshare \
          repairs that"
     );
