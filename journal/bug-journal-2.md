@@ -1,6 +1,6 @@
 # journal-2: Attestation retries kept their lane full
 
-A lead of a model's reading, shown by the simulation below. With readers on each of 13 servers, 2 s of slow links left 0% of the reads attested after the links had healed. Every read then waited for a block, and so for a leader.
+A lead of a model's reading, shown by the simulation below. With readers on each of 13 servers, 2 s of slow links left 0% of the reads attested after the links had healed. Every read then waited for a block, and so for a leader. Two tries on real processes, with 5 of 13 servers paused for 3 s, showed nothing: the busy host could not carry the read load, even before the pause.
 
 **Cause.** At full load, the rounds alone take 94% of each peer's rate in the lane. Retries came on top. Once requests queued for longer than the retry interval, every round was retried, which kept the queue full.
 

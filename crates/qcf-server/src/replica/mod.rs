@@ -73,6 +73,7 @@ use futures::{
 };
 pub use handle::{ReplicaHandle, Tip};
 pub use key_source::{KeySource, LossHeight};
+use qcf_ceremony::RosterKeys;
 use qcf_consensus::{EngineEvent, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
 use qcf_protocol::{Digest, Network, Nonce};
 use qcf_store::ExtentId;
@@ -598,7 +599,12 @@ impl<E: Runtime> Replica<E> {
 
     /// Switches to the latest epoch of `network`, which is later than the current one.
     fn enter_epoch(&mut self, network: Network) -> anyhow::Result<()> {
-        let epoch = load_epoch(network, &self.identity_key, &*self.keys)?;
+        let is_same_roster = network.get_config().roster == self.epoch.network.get_config().roster;
+        let epoch = match self.epoch.keys.as_deref().filter(|_| is_same_roster) {
+            // A read error would take the keys for lost.
+            Some(keys) => create_epoch(network, &self.identity_key, Some(keys.clone())),
+            None => load_epoch(network, &self.identity_key, &*self.keys)?,
+        };
         assert!(epoch.number > self.epoch.number, "epoch {} was entered again", epoch.number);
         let roster = &epoch.network.get_config().roster;
         if roster.version != self.epoch.network.get_config().roster.version {
@@ -640,9 +646,13 @@ fn load_epoch(
     keys: &dyn KeySource,
 ) -> anyhow::Result<Epoch> {
     let roster_keys = keys.load_roster_keys(&network.get_config().roster)?;
-    let epoch = Epoch::new(network, identity_key, roster_keys);
+    Ok(create_epoch(network, identity_key, roster_keys))
+}
+
+fn create_epoch(network: Network, identity_key: &PeerKey, keys: Option<RosterKeys>) -> Epoch {
+    let epoch = Epoch::new(network, identity_key, keys);
     epoch.log_membership();
-    Ok(epoch)
+    epoch
 }
 
 fn read_time(context: &impl Runtime, wall_clock: &WallClock, timeouts: Timeouts) -> Time {
