@@ -74,9 +74,10 @@ impl Client {
     /// Uses the transport and timing of `core`, whose proxy becomes the profile's. Fails if
     /// `profile` belongs to another network, or has a proxy while `core` has none.
     pub fn new(core: Core, profile: Profile) -> Result<Self, Error> {
-        profile.read(|transaction| transaction.load_network(&core))?;
-        if let Some(address) = core.get_proxy_address() {
-            profile.set_proxy_address(Some(address))?;
+        profile.read(|transaction| transaction.load_transitions(&core))?;
+        match core.get_proxy_address() {
+            Some(address) => profile.set_proxy_address(Some(address))?,
+            None => profile.check_proxy(&core)?,
         }
         Ok(Self {
             // No other process can change a temporary profile, and `core` may follow a stored one.
@@ -100,7 +101,7 @@ impl Client {
         Self { reporting: Reporting::OnConfirmation(listing), ..self }
     }
 
-    /// Fails if another client has given the profile a proxy since this one was opened without one.
+    /// Fails if another client has given the profile a proxy that this one was not opened with.
     /// No connection is made then in any case. This gives the cause at once, in place of a timeout.
     pub async fn check_proxy(&self) -> Result<(), Error> {
         let core = self.core.clone();

@@ -49,6 +49,11 @@ impl Transaction<'_> {
     /// Passes the stored configurations to `core`. Fails if `core` would bypass the profile's proxy.
     pub(crate) fn load_network(&self, core: &Core) -> StorageResult<()> {
         self.check_proxy(core)?;
+        self.load_transitions(core)
+    }
+
+    /// Like [`Self::load_network`], whatever the proxy of `core` is.
+    pub(crate) fn load_transitions(&self, core: &Core) -> StorageResult<()> {
         self.get::<StoredNetwork>(&())?.map_or(Ok(()), |stored| stored.add_to_core(core))
     }
 

@@ -18,6 +18,12 @@ pub(super) struct StoredProxy {
     address: String,
 }
 
+/// Lets a core with the proxy `core_address` connect while `profile` has no other.
+struct ProxyPolicy {
+    profile: Profile,
+    core_address: Option<String>,
+}
+
 impl Entry for StoredProxy {
     const TABLE: &'static str = "proxy";
     type Key = ();
@@ -42,8 +48,8 @@ impl Profile {
     }
 
     /// Sets or removes the proxy, for clients that are opened afterwards. A client that was opened
-    /// without a proxy then fails with [`ProfileErrorKind::ProxyRequired`] instead of connecting, and
-    /// closes its connections.
+    /// without a proxy or with another then fails with [`ProfileErrorKind::ProxyRequired`] instead of
+    /// connecting, and closes its connections. After a removal, it keeps its proxy.
     pub fn set_proxy_address(&self, address: Option<&str>) -> Result<(), ProfileError> {
         if self.get_proxy_address()?.as_deref() == address {
             return Ok(());
@@ -54,29 +60,29 @@ impl Profile {
         })
     }
 
-    /// Returns a handle on `core` that, if it has no proxy, connects only while this profile has none.
+    /// Returns a handle on `core` that connects only while this profile has the proxy of `core`, or none.
     pub fn guard_connections(&self, core: Core) -> Core {
-        match core.get_proxy_address() {
-            Some(_) => core,
-            None => core.with_dial_policy(Some(Arc::new(self.clone()))),
-        }
+        let core_address = core.get_proxy_address().map(str::to_owned);
+        core.with_dial_policy(Some(Arc::new(ProxyPolicy { profile: self.clone(), core_address })))
     }
 }
 
 #[async_trait]
-impl DialPolicy for Profile {
+impl DialPolicy for ProxyPolicy {
     async fn check_dial(&self) -> Result<(), DialRefusal> {
-        let (error, is_definite) = match self.run_blocking(Self::get_proxy_address).await {
-            Ok(None) => return Ok(()),
-            Ok(Some(_)) => (self.describe_error(ProfileErrorKind::ProxyRequired), true),
-            Err(error) => (error, false),
+        let refuse = |error: ProfileError, is_definite| DialRefusal {
+            cause: error.to_string(),
+            is_definite,
         };
-        Err(DialRefusal { cause: error.to_string(), is_definite })
+        let stored = self.profile.run_blocking(Profile::get_proxy).await;
+        let stored = stored.map_err(|error| refuse(error, false))?;
+        StoredProxy::check_address(stored.as_ref(), self.core_address.as_deref())
+            .map_err(|kind| refuse(self.profile.describe_error(kind), true))
     }
 }
 
 impl Transaction<'_> {
-    /// Fails if the profile has a proxy and `core` has none.
+    /// Fails if the profile has a proxy and `core` has none or another.
     pub(crate) fn check_proxy(&self, core: &Core) -> StorageResult<()> {
         StoredProxy::check_core(self.get(&())?.as_ref(), core)
     }
@@ -84,7 +90,11 @@ impl Transaction<'_> {
 
 impl StoredProxy {
     pub(super) fn check_core(stored: Option<&Self>, core: &Core) -> StorageResult<()> {
-        if core.get_proxy_address().is_none() && stored.is_some() {
+        Self::check_address(stored, core.get_proxy_address())
+    }
+
+    fn check_address(stored: Option<&Self>, core_address: Option<&str>) -> StorageResult<()> {
+        if stored.is_some_and(|stored| core_address != Some(&stored.address)) {
             return Err(ProfileErrorKind::ProxyRequired);
         }
         Ok(())

@@ -18,9 +18,7 @@ use super::{
     simulation::{Behavior, Simulation},
     user::{DAY_MS, User, get_ada, get_bob},
 };
-use crate::{
-    Error, Freshness, Mailbox, Profile, ProfileErrorKind, WatchEvent, transport::DialPolicy,
-};
+use crate::{Error, Freshness, Mailbox, Profile, ProfileErrorKind, WatchEvent};
 
 const MEAN_INTERVAL: Duration = Duration::from_secs(2);
 /// In real time. Only a failing test waits this long.
@@ -292,11 +290,12 @@ async fn dial_check_during_a_commit_sees_the_proxy_of_any_process() {
     let source = User::new(&simulation);
     let (profile, other_process) = (source.get_profile(), source.reopen());
     let _snapshots = profile.request_snapshots();
+    let policy = source.get_core().get_dial_policy().unwrap();
     for setter in [profile, other_process.get_profile()] {
         for address in [Some("127.0.0.1:9"), None] {
             setter.set_proxy_address(address).unwrap();
             let _commit = start_commit(profile, Committer::ThisProcess).await;
-            let result = timeout(WAIT_TIMEOUT, profile.check_dial()).await.unwrap();
+            let result = timeout(WAIT_TIMEOUT, policy.check_dial()).await.unwrap();
             assert_eq!(result.err().map(|refusal| refusal.is_definite), address.map(|_| true));
         }
     }

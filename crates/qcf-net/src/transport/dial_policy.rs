@@ -11,7 +11,7 @@ use super::ErrorKind;
 /// How long a connection can outlast its permission.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Decides whether a client without a proxy may connect.
+/// Decides whether a client may connect.
 #[async_trait]
 pub trait DialPolicy: Send + Sync {
     async fn check_dial(&self) -> Result<(), DialRefusal>;

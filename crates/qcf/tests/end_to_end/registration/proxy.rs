@@ -3,7 +3,7 @@
 use std::{net::TcpListener, time::Duration};
 
 use qcf_client::{
-    Address, Profile,
+    Address, Client, Network, Profile,
     register::{
         Event, ImapCodes, ImapConfig, ImapCredential, MaildirCodes, Proof, RegisterOptions, TlsMode,
     },
@@ -108,4 +108,38 @@ fn commands_that_need_no_profile_use_their_proxy_beside_a_locked_one() {
         output.expect_json(0);
         assert!(output.stderr.contains("proxy was not stored"), "{}", output.stderr);
     }
+}
+
+#[test]
+fn no_path_uses_a_proxy_that_the_profile_has_replaced() {
+    let cluster = TestCluster::launch(4);
+    let [old_proxy, new_proxy] = [(); 2].map(|()| SlowProxy::start(Duration::ZERO));
+    let files = cluster.create_client("source");
+    let open_client = |proxy: &SlowProxy| {
+        let network = Network::parse(&std::fs::read_to_string(&files.network_file).unwrap());
+        let profile = Profile::open(&files.profile, None).unwrap();
+        Client::open_with_transport(network.unwrap(), profile, Some(proxy.get_address()), None)
+            .unwrap()
+    };
+    let old_client = open_client(&old_proxy);
+    Runtime::new().unwrap().block_on(async {
+        let operation = old_client.get_core().start_operation();
+        operation.get_fresh_checkpoint().await.unwrap();
+
+        let new_client = open_client(&new_proxy);
+        let error = old_client.check_proxy().await.expect_err("the old proxy is accepted");
+        assert!(error.to_string().contains("with another"), "{error}");
+        let relays = old_client.get_core().check_relays().await;
+        assert!(relays.iter().all(|relay| relay.server_count.is_none()), "a relay was dialed");
+        let wait_until_closed = async {
+            while operation.get_fresh_checkpoint().await.is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(TEST_TIMEOUT, wait_until_closed).await.expect("the old connection still works");
+
+        new_client.get_core().start_operation().get_fresh_checkpoint().await.unwrap();
+        new_client.get_profile().set_proxy_address(None).unwrap();
+        new_client.get_core().start_operation().get_fresh_checkpoint().await.unwrap();
+    });
 }
