@@ -157,6 +157,12 @@ impl ReplyKey {
         &self.capability
     }
 
+    /// Returns a name for the record `reply_id` that only the holder of this key can link to it. The
+    /// recipient of the request cannot, and the key of a restored request yields the same name.
+    pub fn derive_reply_tag(&self, reply_id: &Digest) -> Digest {
+        Digest(*derive_key("qcf-v1-reply-tag", &self.request_scalar, &[&reply_id.0]))
+    }
+
     /// Trial-decrypts. Returns `None` for every record but a reply to this key's request.
     pub fn open_reply(&self, record: &Record, log: LogId) -> Option<(Plaintext, SessionKey)> {
         let point = Some(record.get_point()).filter(|point| self.capability.has_hint(point))?;

@@ -12,8 +12,8 @@ use qcf_protocol::{
 };
 
 use super::{
-    Identity, Profile, ProfileError, SentRequest, StorageResult, Transaction,
-    message_store::{Marks, MessageSummary},
+    Identity, Profile, ProfileError, ProfileErrorKind, SentRequest, StorageResult, Transaction,
+    message_store::{Marks, MessageSummary, SummaryKind, ThreadTag},
     triage::get_reply_deadline_ms,
 };
 use crate::Content;
@@ -188,7 +188,8 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    /// Returns the entry for the `content` of `record`, unless the inbox holds it. Changes nothing.
+    /// Returns the entry for the `content` of `record`, unless the inbox holds it or it is a deleted reply.
+    /// Changes nothing.
     pub(crate) fn create_inbox_entry(
         &self,
         log: LogId,
@@ -220,6 +221,9 @@ impl Transaction<'_> {
                 (note, MessageKind::Request { sender }, Some(capability))
             }
             Content::Reply { note, request_id, session_key } => {
+                if self.has_reply_tombstone(&id, &request_id)? {
+                    return Ok(None);
+                }
                 (note, MessageKind::Reply { request_id, session_key }, None)
             }
             Content::Notice(ownership) => {
@@ -278,7 +282,24 @@ impl Transaction<'_> {
         Ok(claim.is_some_and(|it| ownership.get_periods().end() < it.get_periods(network).start()))
     }
 
-    fn get_reply_thread_id(&self, request_id: &Digest) -> StorageResult<Digest> {
+    /// Returns the id and the request's id of each reply whose id and thread pass `predicate`.
+    pub(crate) fn select_replies(
+        &self,
+        predicate: impl Fn(&Digest, &ThreadTag) -> bool,
+    ) -> StorageResult<Vec<(Digest, Digest)>> {
+        let summaries = self.select_summaries(|it| {
+            it.kind == SummaryKind::Reply && predicate(&it.id, &it.thread_tag)
+        })?;
+        match self
+            .scan_entries(&summaries, |it, entry| Some((it.id, entry.message.get_request_id()?)))
+        {
+            // A damaged reply must not keep a fetch or a deletion from erasing the request's key.
+            Err(ProfileErrorKind::Damaged(_)) if !self.inner.is_autocommit() => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    pub(super) fn get_reply_thread_id(&self, request_id: &Digest) -> StorageResult<Digest> {
         let request = self.get::<SentRequest>(request_id)?;
         Ok(request.map_or(*request_id, |request| request.get_thread_id()))
     }

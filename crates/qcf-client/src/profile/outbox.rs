@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, reply::ReplyKey};
 
-use super::{Entry, Mailbox, StorageResult, Subscription, Transaction};
+use super::{
+    Entry, Mailbox, StorageResult, Subscription, Transaction, message_store::get_thread_tag,
+};
 use crate::codename::{RestoredRequest, SavedBackup};
 
 /// A request whose replies this profile still looks for.
@@ -35,6 +37,12 @@ impl Transaction<'_> {
 
     /// Stops looking for replies to request `id`, and erases the key that reads them.
     pub(crate) fn close_request(&self, id: &Digest) -> StorageResult<()> {
+        if self.get_polled_request(Mailbox::Reply(*id))?.is_some() {
+            let thread_tag = get_thread_tag(&self.get_reply_thread_id(id)?);
+            let mut replies = self.select_replies(|_, tag| *tag == thread_tag)?;
+            replies.retain(|(_, request_id)| request_id == id);
+            self.add_reply_tombstones(&replies)?;
+        }
         self.delete::<OpenRequest>(id)?;
         self.delete::<SavedBackup>(id)?;
         self.erase_scans_of_request(id)?;

@@ -6,8 +6,8 @@ use qcf_protocol::Digest;
 
 use super::{Draft, DraftStatus, OutboxEntry, Recipient, SendStatus, drafts::SentDraft};
 use crate::{
-    Error, InputError, Profile,
-    profile::{SentRequest, StorageResult, Transaction},
+    Error, InputError, Mailbox, Profile,
+    profile::{OpenRequest, SentRequest, StorageResult, Transaction},
 };
 
 /// What a deletion did.
@@ -72,6 +72,37 @@ impl Profile {
 }
 
 impl Transaction<'_> {
+    /// Keeps a restore, which reads a reply mailbox from its start, from storing `replies` again. It
+    /// needs the key of their request, so it runs when that or the reply is erased, whichever is first.
+    pub(crate) fn add_reply_tombstones(&self, replies: &[(Digest, Digest)]) -> StorageResult<()> {
+        for (reply_id, request_id) in replies {
+            if let Some(tag) = self.derive_reply_tag(reply_id, request_id)? {
+                self.replace_draft_with_tombstone(tag)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_reply_tombstone(
+        &self,
+        reply_id: &Digest,
+        request_id: &Digest,
+    ) -> StorageResult<bool> {
+        let Some(tag) = self.derive_reply_tag(reply_id, request_id)? else { return Ok(false) };
+        Ok(self.get_draft_status(&tag)? == Some(DraftStatus::Deleted))
+    }
+
+    /// A tombstone with the reply's own id would tie the profile to that record for good. No restore
+    /// reopens a named request, so its replies have no tag.
+    fn derive_reply_tag(
+        &self,
+        reply_id: &Digest,
+        request_id: &Digest,
+    ) -> StorageResult<Option<Digest>> {
+        let request = self.get::<OpenRequest>(request_id)?.filter(|it| it.mailbox != Mailbox::Own);
+        Ok(request.map(|request| request.key.derive_reply_tag(reply_id)))
+    }
+
     fn find_deletion_error(&self, id: &Digest) -> StorageResult<Option<InputError>> {
         if self.has_message(id)?
             || self.get::<OutboxEntry>(id)?.is_some()
@@ -90,6 +121,7 @@ impl Transaction<'_> {
 
     fn delete_with_dependents(&self, ids: &BTreeSet<Digest>) -> StorageResult<Deletion> {
         let reply_ids = self.list_received_reply_ids()?;
+        self.add_reply_tombstones(&self.select_replies(|id, _| ids.contains(id))?)?;
         let is_selected = |draft: &Draft| match &draft.recipient {
             Recipient::SenderOf { request_id }
                 if ids.contains(request_id) && !reply_ids.contains(request_id) =>

@@ -8,9 +8,9 @@ use tokio::time::{sleep, timeout};
 use super::{
     pair::Pair,
     simulation::Behavior,
-    user::{User, create_draft, get_ada, get_bob, list_notes},
+    user::{DAY_MS, User, create_draft, get_ada, get_bob, list_notes},
 };
-use crate::{Client, Codename, Digest, FetchOptions, Freshness, Profile};
+use crate::{Client, Codename, Digest, FetchOptions, Freshness, Mailbox, Profile};
 
 /// 1.3 MB in each mailbox.
 const RECORD_COUNT: usize = 4000;
@@ -140,4 +140,49 @@ async fn restore_without_a_quorum_ends_while_three_periods_are_retained() {
     let report = timeout(Duration::from_secs(13), device.restore_requests(&address, &codename));
     let report = report.await.unwrap().unwrap();
     assert_eq!((report.freshness, report.request_ids), (Freshness::Stale, vec![id]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_brings_back_no_deleted_reply_whenever_its_request_was_deleted() {
+    // Each step lists what one call deletes: 0 is the request, and 1 its reply.
+    for steps in [&[&[0, 1][..]][..], &[&[0], &[1]], &[&[1], &[0]]] {
+        let pair = Pair::new();
+        let codename = pair.ada.get_codename().await.unwrap();
+        let request_id = pair.send_requests(1).await[0];
+        pair.send_reply(&request_id, "deleted").await;
+        let restored_device = User::new(&pair.simulation);
+        restored_device.restore_requests(&get_bob(), &codename).await.unwrap();
+        for user in [&pair.ada, &restored_device] {
+            let messages = user.fetch_fresh().await.messages;
+            let ids = [request_id, messages.iter().find(|it| it.note == "deleted").unwrap().id];
+            for step in steps {
+                let step_ids = Vec::from_iter(step.iter().map(|index| ids[*index]));
+                user.get_profile().delete_all(&step_ids).unwrap();
+            }
+        }
+        pair.send_reply(&request_id, "later").await;
+        for user in [&pair.ada, &restored_device] {
+            user.restore_requests(&get_bob(), &codename).await.unwrap();
+            assert_eq!(list_notes(&user.fetch_fresh().await), ["later"], "{steps:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_brings_back_no_reply_that_was_deleted_after_the_end_of_polling() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let request_id = pair.send_requests(1).await[0];
+    pair.send_reply(&request_id, "deleted").await;
+    pair.advance_to(1, 5 * DAY_MS);
+    let messages = pair.ada.fetch_fresh().await.messages;
+    assert_eq!(pair.ada.get_profile().list_mailboxes().unwrap(), [Mailbox::Own]);
+    let reply = messages.iter().find(|it| it.note == "deleted").unwrap();
+    pair.ada.get_profile().delete(&reply.id).unwrap();
+    // The outbox entry would keep the request closed.
+    pair.ada.get_profile().delete(&request_id).unwrap();
+    for (user, expected) in [(&pair.ada, &[][..]), (&User::new(&pair.simulation), &["deleted"])] {
+        user.restore_requests(&get_bob(), &codename).await.unwrap();
+        assert_eq!(list_notes(&user.fetch_fresh().await), expected);
+    }
 }
