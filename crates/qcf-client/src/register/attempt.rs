@@ -17,7 +17,7 @@ use super::{Code, notice::PendingNotice};
 use crate::{
     Client, Profile, ProfileError,
     core::FreshCheckpoint,
-    profile::{Entry, StorageResult, Transaction},
+    profile::{Entry, Identity, StorageResult, Transaction},
 };
 
 /// The candidates that are kept for one server until it has refused them. The true code is lost if
@@ -248,6 +248,17 @@ impl Attempt {
             attempt.write_rows(transaction)
         };
         profile.run_blocking(|profile| profile.write(add_codes)).await
+    }
+
+    /// Returns whether the attempt of `claim` is neither stored nor suspended, and has not registered.
+    pub async fn is_discarded(profile: &Profile, claim: Claim) -> Result<bool, ProfileError> {
+        let is_kept = move |transaction: &Transaction| {
+            Ok(transaction.get::<Self>(&())?.is_some_and(|it| it.claim == claim)
+                || transaction.get::<SuspendedAttempt>(&claim.device_key)?.is_some()
+                || (transaction.get::<Identity>(&())?)
+                    .is_some_and(|it| it.certificate.get_claim(&it.address) == claim))
+        };
+        Ok(!profile.run_blocking(|profile| profile.read(is_kept)).await?)
     }
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {

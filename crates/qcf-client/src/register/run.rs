@@ -7,6 +7,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use futures::future::OptionFuture;
 use qcf_mail::proof::ProofText;
 use qcf_protocol::{Address, registration::DeviceName};
 use tokio::{
@@ -22,7 +23,7 @@ use super::{
     notice::get_notice_terms,
     session::{Challenges, HEDGE_WIDTH, Session},
     state::State,
-    storage::synchronize_attempt,
+    storage::{synchronize_attempt, wait_until_discarded},
     work::WorkSolver,
 };
 use crate::{
@@ -116,12 +117,15 @@ async fn run_attempt(
             None => pending().await,
         }
     };
+    let claim = attempt.claim.clone();
+    let discard = OptionFuture::from(profile.map(|profile| wait_until_discarded(profile, &claim)));
     let register = async {
         let result = tokio::select! {
             biased;
             Err(error) = read_proof => Err(error),
             result = run_sessions(operation, &state, challenges, early_work) => result,
             Err(error) = supervise(operation, &state, options, on_event) => Err(error),
+            Some(()) = discard => Err(RegisterError::Replaced),
         };
         state.send_modify(|state| state.is_finished = true);
         Ok::<_, ProfileError>(result)

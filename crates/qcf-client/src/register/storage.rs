@@ -3,8 +3,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use qcf_protocol::{ServerIndex, registration::CodeMac};
-use tokio::{sync::watch, time::timeout};
+use qcf_protocol::{
+    ServerIndex,
+    registration::{Claim, CodeMac},
+};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{
     Attempt,
@@ -49,6 +55,16 @@ pub(super) async fn synchronize_attempt(
             }
             !new_codes.is_empty()
         });
+    }
+}
+
+/// Returns once another call has discarded the attempt of `claim`, whose codes must then not work.
+pub(super) async fn wait_until_discarded(profile: &Profile, claim: &Claim) {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if let Ok(true) = Attempt::is_discarded(profile, claim.clone()).await {
+            return;
+        }
     }
 }
 
