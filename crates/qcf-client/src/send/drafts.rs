@@ -207,6 +207,22 @@ impl Profile {
         })
     }
 
+    /// Returns the unsent drafts that [`Self::list_drafts`] omits: a refused outbox entry holds their text.
+    pub fn list_refused_drafts(&self) -> Result<Vec<Draft>, ProfileError> {
+        self.read(|transaction| {
+            let mut drafts = Vec::new();
+            for LatestRecord { draft_id, .. } in transaction.list()? {
+                if transaction.get::<Draft>(&draft_id)?.is_none()
+                    && let Some(DraftStatus::Unsent(draft)) =
+                        transaction.get_draft_status(&draft_id)?
+                {
+                    drafts.push(draft);
+                }
+            }
+            Ok(drafts)
+        })
+    }
+
     /// Returns the draft of the outbox entry `record_id`. An entry has none if release 0.1 stored
     /// it, or if a fetch has erased its note, a month after its receipt.
     pub fn get_sent_draft(&self, record_id: &Digest) -> Result<Option<Draft>, ProfileError> {

@@ -172,3 +172,18 @@ async fn only_saved_notes_expire() {
     assert_eq!(list_written_notes(&user), ["in flight"]);
     assert_eq!(user.get_profile().count_outbox_entries().unwrap(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn note_of_a_refused_entry_is_on_one_list_of_drafts_until_it_is_sent() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let profile = user.get_profile();
+    let list_drafts = || (profile.list_refused_drafts().unwrap(), profile.list_drafts().unwrap());
+    let id = send_into(&simulation, &user, MixBehavior::OfflineUpload).await.draft_id;
+    assert_eq!(list_drafts(), (vec![Draft { id, ..create_draft("in flight") }], vec![]));
+    let edited = Draft { id, ..create_draft("edited") };
+    profile.save_draft(&edited).unwrap();
+    assert_eq!(list_drafts(), (vec![], vec![edited.clone()]));
+    let _ = user.send_draft(&edited).await.unwrap();
+    assert_eq!(list_drafts(), (vec![], vec![]));
+}

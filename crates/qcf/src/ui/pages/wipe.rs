@@ -93,7 +93,8 @@ impl PendingText {
     /// Reads in the order in which a send advances, so that it misses none.
     fn load(profile: &Profile) -> Result<Self, Error> {
         let (mut draft_ids, mut undelivered_ids) = (Vec::new(), Vec::new());
-        for (draft, is_sending) in profile.list_drafts_with_sending_flag()? {
+        let refused_drafts = profile.list_refused_drafts()?.into_iter().map(|draft| (draft, false));
+        for (draft, is_sending) in refused_drafts.chain(profile.list_drafts_with_sending_flag()?) {
             match is_sending {
                 true => undelivered_ids.push(draft.id),
                 false => draft_ids.extend((!draft.note.trim().is_empty()).then_some(draft.id)),
