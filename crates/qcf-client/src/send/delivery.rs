@@ -303,6 +303,7 @@ impl<'a> Delivery<'a> {
                 time_until_due,
             });
         }
+        self.options.report_upload_end();
         let upload = match skips_receipt {
             true => upload,
             false => {

@@ -22,6 +22,7 @@ pub struct SendOptions {
     pub(super) skips_receipt: bool,
     pub(super) base_draft: Option<Draft>,
     on_progress: Option<Arc<dyn Fn(SendProgress) + Send + Sync>>,
+    on_upload_end: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 /// The steps of a send, in order. `Display` describes each in English.
@@ -53,6 +54,16 @@ impl SendOptions {
     /// Calls `on_progress` on the task that runs the send. It must return at once.
     pub fn with_progress(self, on_progress: impl Fn(SendProgress) + Send + Sync + 'static) -> Self {
         Self { on_progress: Some(Arc::new(on_progress)), ..self }
+    }
+
+    /// Calls `on_upload_end` like `on_progress`, once the uploads of the record and its backup have ended,
+    /// accepted or not, and the send only waits for receipts.
+    pub fn with_upload_end(self, on_upload_end: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { on_upload_end: Some(Arc::new(on_upload_end)), ..self }
+    }
+
+    pub(super) fn report_upload_end(&self) {
+        self.on_upload_end.iter().for_each(|on_upload_end| on_upload_end());
     }
 
     pub(super) fn report_progress(&self, progress: SendProgress) {

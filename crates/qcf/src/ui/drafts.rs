@@ -90,11 +90,12 @@ impl Drafts {
         self.feedback_by_id.lock().get(draft_id).cloned()
     }
 
-    /// Returns `None` unless this process is sending the draft.
+    /// Returns `None` unless this process is sending the draft, and its uploads have not ended.
     pub fn get_progress(&self, draft_id: &Digest) -> Option<SendProgress> {
         self.progress_by_id.lock().get(draft_id).copied()
     }
 
+    /// A send that only waits for its receipt does not count: it sends no further backup.
     pub fn has_running_send(&self) -> bool {
         !self.progress_by_id.lock().is_empty()
     }
@@ -233,6 +234,9 @@ impl App {
         let options = SendOptions::default().with_progress(move |progress| {
             app.drafts.progress_by_id.lock().insert(id, progress);
         });
+        let app = self.clone();
+        let options =
+            options.with_upload_end(move || _ = app.drafts.progress_by_id.lock().remove(&id));
         let result = self.client.send_with_options(draft, &options, pending()).await;
         self.drafts.progress_by_id.lock().remove(&id);
         match result {

@@ -4,13 +4,14 @@ use std::{
     io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
     process::{Child, Stdio},
+    time::Duration,
 };
 
 use qcf::cluster::{PortRange, ServerState};
 use qcf_client::Profile;
 use serde_json::json;
 
-use crate::harness::{TestClient, TestCluster, wait_until};
+use crate::harness::{SlowProxy, TestClient, TestCluster, wait_until};
 
 const REPORTER: &str = "ada@news.example";
 
@@ -273,6 +274,32 @@ fn codename_is_ready_only_once_its_backups_have_receipts() {
 }
 
 #[test]
+fn codename_offers_a_refused_backup_again_while_its_request_awaits_the_receipt() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
+    let (source, proxy) = (cluster.create_client("source"), SlowProxy::start(Duration::ZERO));
+    source.run(&["codename"]).expect_json(0);
+    // Forwards to `proxy` the connections that precede the outbox entry, and closes that of the backup.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (profile, target) = (Profile::open(&source.profile, None).unwrap(), proxy.get_address());
+    profile.set_proxy_address(Some(&listener.local_addr().unwrap().to_string())).unwrap();
+    runtime.spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            if profile.count_outbox_entries().unwrap() == 0 {
+                let mut far = tokio::net::TcpStream::connect(&target).await.unwrap();
+                tokio::spawn(
+                    async move { tokio::io::copy_bidirectional(&mut near, &mut far).await },
+                );
+            }
+        }
+    });
+    let ui = TestUi::launch(&source);
+    ui.post("write", &format!("address={REPORTER}&note=tip"));
+    wait_until("the page offers the backup", || ui.get("codename").text.contains("Back up again"));
+    ui.get("codename").expect(200, ">Incomplete<");
+}
+
+#[test]
 fn form_from_before_a_restart_on_a_fixed_port_returns_its_text_and_changes_nothing() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
@@ -458,6 +485,32 @@ fn registration_keeps_its_codes_across_an_outage_and_a_restart() {
     let ui = TestUi::launch(&reporter);
     ui.get("register").expect(200, "Codes stored so far: 2.");
     ui.post("codes", &forms.next().unwrap()).expect(303, "location: register");
+    wait_until("the address is registered", || ui.get("register").text.contains(">Registered<"));
+}
+
+#[test]
+fn registration_of_the_page_ends_when_a_command_restarts_it() {
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    let ui = TestUi::launch(&reporter);
+    let directory = cluster.get_layout().get_maildir_root().join(REPORTER).join("new");
+    let take_mails = || {
+        wait_until("4 mails have arrived", || directory.read_dir().is_ok_and(|it| it.count() == 4));
+        let mut text = Vec::new();
+        for path in directory.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+            text.extend(std::fs::read(&path).unwrap());
+            std::fs::remove_file(path).unwrap();
+        }
+        format!("text={}", String::from_iter(form_urlencoded::byte_serialize(&text)))
+    };
+    ui.post("register", &format!("address={REPORTER}"));
+    take_mails();
+    reporter.run(&["register", REPORTER, "--restart", "--paste"]).expect_json(1);
+    let form = take_mails();
+    wait_until("the page's registration has stopped", || {
+        ui.get("register").text.contains("restarted this registration")
+    });
+    ui.post("codes", &form).expect(303, "location: register");
     wait_until("the address is registered", || ui.get("register").text.contains(">Registered<"));
 }
 
