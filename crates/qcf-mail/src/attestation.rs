@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use data_encoding::BASE64;
 use qcf_crypto::ed25519::{PublicKey, Signature, SigningKey};
-use qcf_protocol::{Address, Roster};
+use qcf_protocol::{Address, Roster, ServerIndex};
 
 const LABEL: &str = "qcf-v2-delivery";
 const LINE_PREFIX: &str = "Qcf-Delivery: ";
@@ -25,6 +25,17 @@ impl Attestation {
     pub fn sign(identity_key: &SigningKey, sender: &Address, digest: &[u8; 32]) -> Self {
         let signature = identity_key.sign(LABEL, &(sender, digest));
         Self { identity_key: identity_key.get_public_key(), signature }
+    }
+
+    /// Returns the member of `roster` that has signed this for the proof from `sender` that names `digest`.
+    pub fn find_attester(
+        &self,
+        roster: &Roster,
+        sender: &Address,
+        digest: &[u8; 32],
+    ) -> Option<ServerIndex> {
+        let index = roster.find_index(&self.identity_key)?;
+        self.identity_key.verify(LABEL, &(sender, digest), &self.signature).is_ok().then_some(index)
     }
 
     /// Returns the attestation in the first line of `message`, and the remaining lines.
@@ -64,10 +75,7 @@ pub fn count_attesters(
     sender: &Address,
     digest: &[u8; 32],
 ) -> usize {
-    let find_attester = |Attestation { identity_key, signature }: &Attestation| {
-        let index = roster.find_index(identity_key)?;
-        identity_key.verify(LABEL, &(sender, digest), signature).is_ok().then_some(index)
-    };
+    let find_attester = |it: &Attestation| it.find_attester(roster, sender, digest);
     let candidates = attestations.iter().take(roster.members.len());
     candidates.filter_map(find_attester).collect::<BTreeSet<_>>().len()
 }

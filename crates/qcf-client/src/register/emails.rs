@@ -3,7 +3,10 @@
 //! Any server can supply a false one, and only the servers can tell. Each upload takes up to a minute
 //! on a slow link, so the email that they have refused least goes first.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use qcf_protocol::{ServerIndex, registration::ProofError};
 
@@ -19,8 +22,10 @@ pub(super) struct Candidate {
     /// The servers that have answered it with a token.
     pub acceptance_count: usize,
     pub refusals: BTreeMap<ServerIndex, ProofError>,
-    /// Whether this session collected it as the attempt's only email.
-    pub is_first: bool,
+    /// The servers that have refused it, also if they are shown it again after a DNS failure.
+    refusing_servers: BTreeSet<ServerIndex>,
+    /// The intake servers that have handed it over in this session. 0 for a stored email.
+    pub copy_count: usize,
 }
 
 impl Emails {
@@ -31,9 +36,7 @@ impl Emails {
     /// Returns the best email that the server at `index` has not refused.
     pub fn select_candidate(&self, index: ServerIndex) -> Option<&Candidate> {
         let untried = self.list_viable().filter(|it| !it.refusals.contains_key(&index));
-        untried.min_by_key(|it| {
-            (it.refusals.len().saturating_sub(it.acceptance_count), it.bytes.len())
-        })
+        untried.min_by_key(|it| (it.count_excess_refusals(), it.bytes.len()))
     }
 
     /// Returns the emails that a quorum may still accept.
@@ -41,9 +44,10 @@ impl Emails {
         self.candidates.iter().filter(|it| it.refusals.len() <= self.fault_limit)
     }
 
-    /// Returns whether the first email has no refusal yet, so that any other is probably a copy.
-    pub fn is_first_unrefused(&self) -> bool {
-        self.candidates.iter().any(|it| it.is_first && it.refusals.is_empty())
+    /// Returns the emails that are probably true, so that any other is probably a copy. Each token and
+    /// each further copy offsets one refusal, so a false refusal costs one download at most.
+    pub fn list_plausible(&self) -> impl Iterator<Item = &Candidate> {
+        self.list_viable().filter(|it| it.count_excess_refusals() < it.copy_count.max(1))
     }
 
     /// Returns the reason for each email that an honest server has refused.
@@ -52,9 +56,17 @@ impl Emails {
         refused.filter_map(|it| find_most_common(it.refusals.values().copied()))
     }
 
-    pub fn record_acceptance(&mut self, email: &Arc<[u8]>) {
+    pub fn record_acceptance(&mut self, email: &Arc<[u8]>, index: ServerIndex) {
         if let Some(candidate) = self.find_candidate(email) {
             candidate.acceptance_count += 1;
+            candidate.refusing_servers.remove(&index);
+        }
+    }
+
+    /// Records a refusal after which the server at `index` may be shown `email` again.
+    pub fn record_retryable_refusal(&mut self, email: &Arc<[u8]>, index: ServerIndex) {
+        if let Some(candidate) = self.find_candidate(email) {
+            candidate.refusing_servers.insert(index);
         }
     }
 
@@ -68,6 +80,7 @@ impl Emails {
         let fault_limit = self.fault_limit;
         self.find_candidate(email).is_some_and(|candidate| {
             candidate.refusals.insert(index, reason);
+            candidate.refusing_servers.insert(index);
             candidate.refusals.values().filter(|it| !it.is_temporary()).count() > fault_limit
         })
     }
@@ -83,12 +96,17 @@ impl Candidate {
             bytes: bytes.into(),
             acceptance_count: 0,
             refusals: BTreeMap::new(),
-            is_first: false,
+            refusing_servers: BTreeSet::new(),
+            copy_count: 0,
         }
     }
 
     pub fn is_mostly_accepted(&self) -> bool {
-        self.acceptance_count > self.refusals.len()
+        self.acceptance_count > self.refusing_servers.len()
+    }
+
+    fn count_excess_refusals(&self) -> usize {
+        self.refusing_servers.len().saturating_sub(self.acceptance_count)
     }
 }
 

@@ -70,7 +70,7 @@ impl Session<'_> {
         step: Step,
         permits: Permits<'_>,
     ) -> Option<RegistrationResponse> {
-        let is_poll = step == Step::CollectEmail;
+        let is_poll = step.is_poll();
         let request = RegistrationRequest {
             epoch: self.network.get_config().epoch,
             claim: self.claim.clone(),
@@ -116,7 +116,8 @@ impl Session<'_> {
             match (response, evidence) {
                 (RegistrationResponse::Token(token), evidence) => {
                     if let Evidence::Email(email) = evidence {
-                        self.state.send_modify(|state| state.emails.record_acceptance(&email));
+                        self.state
+                            .send_modify(|state| state.emails.record_acceptance(&email, index));
                     }
                     return Some(token);
                 }
@@ -124,10 +125,11 @@ impl Session<'_> {
                 (RegistrationResponse::Refused(Refusal::WrongCode), Evidence::Codes(codes)) => {
                     self.state.send_modify(|state| state.record_refused_codes(index, &codes));
                 }
-                (RegistrationResponse::Refused(Refusal::Email(reason)), Evidence::Email(_))
+                (RegistrationResponse::Refused(Refusal::Email(reason)), Evidence::Email(email))
                     if reason.is_temporary() && dns_retry_count < MAX_DNS_RETRY_COUNT =>
                 {
                     dns_retry_count += 1;
+                    self.state.send_modify(|it| it.emails.record_retryable_refusal(&email, index));
                     sleep(self.operation.get_delay(RESEND_DELAY)).await;
                 }
                 (RegistrationResponse::Refused(Refusal::Email(reason)), Evidence::Email(email)) => {

@@ -7,6 +7,7 @@ use qcf_mail::{
 use qcf_protocol::{
     ServerIndex,
     registration::{Refusal, RegistrationResponse, Step},
+    roster::get_fault_limit,
 };
 use tokio::time::{Instant, sleep};
 
@@ -31,15 +32,17 @@ impl Session<'_> {
         let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
         let mut status = IntakeStatus::Silent;
         loop {
-            wait_until(self.state, State::needs_email).await;
+            wait_until(self.state, |state| state.select_poll(index).is_some()).await;
+            let Some(step) = self.state.borrow().select_poll(index) else { continue };
             let poll = async {
-                let permits = self.acquire_permits(index, &Step::CollectEmail).await;
-                (Instant::now(), self.call_once(index, Step::CollectEmail, permits).await)
+                let permits = self.acquire_permits(index, &step).await;
+                (Instant::now(), self.call_once(index, step.clone(), permits).await)
             };
+            let is_outdated = |state: &State| state.select_poll(index).as_ref() != Some(&step);
             // Every answer may be one more copy, behind which the other responses would wait.
             let (call_start, response) = tokio::select! {
                 biased;
-                () = wait_until(self.state, |state| !state.needs_email()) => continue,
+                () = wait_until(self.state, is_outdated) => continue,
                 result = poll => result,
             };
             let [minimum, maximum] =
@@ -50,6 +53,13 @@ impl Session<'_> {
                 Some(RegistrationResponse::Email(None)) => status = IntakeStatus::AwaitingEmail,
                 Some(RegistrationResponse::Email(Some(message))) if self.names_claim(&message) => {
                     return self.add_email(index, &message);
+                }
+                Some(RegistrationResponse::Email(Some(email)))
+                    if step != Step::CollectEmail && split_attestations(&email).1.is_empty() =>
+                {
+                    self.add_email(index, &email);
+                    status = IntakeStatus::Silent;
+                    continue;
                 }
                 Some(RegistrationResponse::Refused(Refusal::Email(reason))) => {
                     status = IntakeStatus::AwaitingEmail;
@@ -74,44 +84,60 @@ impl Session<'_> {
             && ProofText::find_in_subject(message) == Some(ProofText { digest })
     }
 
-    /// Queues `message` for every server, with the attestations of all intake servers so far. It
-    /// replaces the copies with fewer attestations, each of which would be another upload.
+    /// Takes the attestation and the message of `email`, either of which may be absent.
     ///
     /// An honest intake attests only a message that needs f + 1 attestations. So one that comes with an
-    /// attestation is not queued before there are that many.
-    fn add_email(&self, index: ServerIndex, message: &[u8]) {
-        let (attestations, message) = split_attestations(message);
+    /// attestation is not queued before there are that many. They hold for any message of the claim.
+    fn add_email(&self, index: ServerIndex, email: &[u8]) {
+        let (attestations, message) = split_attestations(email);
+        let roster = &self.network.get_config().roster;
+        let digest = self.claim.compute_digest(&self.network).0;
+        let attestation = (attestations.first().copied())
+            .filter(|it| it.find_attester(roster, &self.claim.address, &digest) == Some(index));
         self.state.send_modify(|state| {
             let server = &mut state.servers[usize::from(index)];
-            (server.intake_status, server.intake_refusal) = (IntakeStatus::Received, None);
-            server.attestation = attestations.first().copied();
-            if server.attestation.is_some() && state.lacks_attestations() {
-                return;
+            (server.attestation, server.intake_refusal) = (attestation, None);
+            server.intake_status = IntakeStatus::Received;
+            if message.is_empty() {
+                server.intake_status = IntakeStatus::Omitted;
+            } else if attestation.is_some() {
+                server.pending_message = Some(message.to_vec());
+            } else {
+                state.queue_email(message.to_vec());
             }
-            let attestations: Vec<_> =
-                state.servers.iter().filter_map(|server| server.attestation).collect();
-            let email = prepend_attestations(&attestations, message);
-            // A copy from an earlier session may have attestations that no intake holds any more.
-            let is_superseded = |queued: &[u8]| {
-                let (queued_attestations, queued_message) = split_attestations(queued);
-                queued_message == message
-                    && queued_attestations.iter().all(|it| attestations.contains(it))
-            };
-            let candidates = &mut state.emails.candidates;
-            if candidates.iter().any(|it| *it.bytes == *email) {
-                return;
-            }
-            let is_first = candidates.is_empty();
-            let superseded = candidates.extract_if(.., |it| is_superseded(&it.bytes));
-            let acceptance_count = superseded.map(|it| it.acceptance_count).sum();
-            candidates.push(Candidate { acceptance_count, is_first, ..Candidate::new(&email) });
-            // Lying servers can add emails in each call, and a call may end before they are refused.
-            let max_stored_count = state.servers.len();
-            let stored_emails = &mut state.edit_attempt().responses.emails;
-            stored_emails.retain(|stored| !is_superseded(stored));
-            if stored_emails.len() < max_stored_count {
-                stored_emails.insert(email);
-            }
+            state.queue_attested_messages();
         });
+    }
+}
+
+impl State {
+    /// Queues the pending messages if there are f + 1 attestations. Any more would enlarge each upload.
+    fn queue_attested_messages(&mut self) {
+        let required_count = get_fault_limit(self.servers.len()) + 1;
+        let attestations = self.servers.iter().filter_map(|server| server.attestation);
+        let attestations = Vec::from_iter(attestations.take(required_count));
+        if attestations.len() < required_count {
+            return;
+        }
+        let messages = self.servers.iter_mut().filter_map(|server| server.pending_message.take());
+        for message in Vec::from_iter(messages) {
+            self.queue_email(prepend_attestations(&attestations, &message));
+        }
+    }
+
+    /// Queues `email` for every server, and stores it.
+    fn queue_email(&mut self, email: Vec<u8>) {
+        let candidates = &mut self.emails.candidates;
+        if let Some(candidate) = candidates.iter_mut().find(|it| *it.bytes == *email) {
+            candidate.copy_count += 1;
+            return;
+        }
+        let mut candidate = Candidate::new(&email);
+        candidate.copy_count = 1;
+        candidates.push(candidate);
+        // Lying servers can add emails in each call, and a call may end before they are refused.
+        if self.attempt.responses.emails.len() < self.servers.len() {
+            self.edit_attempt().responses.emails.insert(email);
+        }
     }
 }

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use qcf_mail::attestation::Attestation;
+use qcf_mail::attestation::{Attestation, split_attestations};
 use qcf_protocol::{
     Network, ServerIndex,
-    registration::{CodeMac, MAX_CODES_PER_REQUEST, ProofError, Refusal},
+    registration::{CodeMac, MAX_CODES_PER_REQUEST, ProofError, Refusal, Step},
     roster::{Member, get_fault_limit, get_quorum},
 };
 use tokio::sync::watch;
@@ -19,6 +19,8 @@ use crate::core::{FreshCheckpoint, Stopwatch};
 
 /// Codes of other registrations are kept only to count the distinct ones.
 const MAX_FOREIGN_CODE_COUNT: usize = 10_000;
+/// A message that is smaller than another by fewer bytes is probably a copy with a signature of its own.
+const MIN_SIZE_DIFFERENCE: usize = 4096;
 
 pub(super) struct State {
     pub attempt: Attempt,
@@ -50,8 +52,10 @@ pub(super) struct Server {
     pub has_token: bool,
     /// Whether it sent an invalid token or share.
     pub is_rejected: bool,
-    /// The unverified attestation that came with its email.
+    /// Its own attestation, verified.
     pub attestation: Option<Attestation>,
+    /// The message that came with `attestation`, until there are f + 1 of those.
+    pub pending_message: Option<Vec<u8>>,
     /// Why, as an intake server, it has refused a message that names the claim.
     pub intake_refusal: Option<ProofError>,
     /// The attempts of the current call that have failed.
@@ -85,6 +89,8 @@ pub(super) enum IntakeStatus {
     /// It is no intake server.
     Absent,
     AwaitingEmail,
+    /// It has an email, which exceeded the `max_bytes` of its poll.
+    Omitted,
     /// It has handed over an email.
     Received,
 }
@@ -165,18 +171,35 @@ impl State {
         }
     }
 
-    /// Returns false once an honest server has given a token, while there is an email for the others.
-    /// Also returns false while the first email is tried. If that is false, any honest server ends the trial.
-    pub fn needs_email(&self) -> bool {
+    /// Returns the poll that the server at `index` gets now, if any. A copy of an email takes up to a
+    /// minute on a slow link, and the responses to the uploads would wait behind it.
+    pub fn select_poll(&self, index: ServerIndex) -> Option<Step> {
         let token_count = self.list_servers(|_, it| it.has_token && !it.is_rejected).len();
-        (token_count <= get_fault_limit(self.servers.len()) && !self.emails.is_first_unrefused())
-            || self.emails.list_viable().next().is_none()
+        let has_honest_token = token_count > get_fault_limit(self.servers.len());
+        if (has_honest_token && self.emails.list_viable().next().is_some())
+            || self.emails.list_plausible().any(|it| it.copy_count > 0)
+        {
+            return None;
+        }
+        let server = &self.servers[usize::from(index)];
+        let is_omitted = server.intake_status == IntakeStatus::Omitted;
+        // A stored email may be false, and too large to be refused within a call. A smaller one goes first.
+        let stored = self.emails.list_plausible().map(|it| split_attestations(&it.bytes).1);
+        // Attestations do not help a pending message if the true one needs none.
+        let pending = (self.servers.iter().filter_map(|it| it.pending_message.as_deref()))
+            .filter(|_| !is_omitted || server.attestation.is_some());
+        match stored.chain(pending).map(<[u8]>::len).min() {
+            None => Some(Step::CollectEmail),
+            Some(_) if is_omitted => None,
+            Some(size) => Some(Step::CollectSmallEmail {
+                max_bytes: size.saturating_sub(MIN_SIZE_DIFFERENCE) as u32,
+            }),
+        }
     }
 
-    /// Returns whether some intakes have sent an attestation, but no more than f.
-    pub fn lacks_attestations(&self) -> bool {
-        let attestation_count = self.list_servers(|_, it| it.attestation.is_some()).len();
-        (1..=get_fault_limit(self.servers.len())).contains(&attestation_count)
+    /// Returns whether a message waits for further attestations.
+    fn lacks_attestations(&self) -> bool {
+        self.servers.iter().any(|server| server.pending_message.is_some())
     }
 
     /// Returns the most common reason, so that one lying server does not hide the true one.

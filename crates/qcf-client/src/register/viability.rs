@@ -36,9 +36,16 @@ impl State {
 
         let has_intake_status =
             |status| self.servers.iter().any(|server| server.intake_status == status);
-        let may_receive_email = has_intake_status(IntakeStatus::Unknown)
+        let polled_servers = self.list_servers(|index, server| {
+            matches!(server.intake_status, IntakeStatus::Unknown | IntakeStatus::Omitted)
+                && self.select_poll(index).is_some()
+        });
+        let is_polling = self.uses_email && !polled_servers.is_empty();
+        let may_receive_email = is_polling
+            || has_intake_status(IntakeStatus::Unknown)
             || has_intake_status(IntakeStatus::AwaitingEmail);
-        let has_received_email = has_intake_status(IntakeStatus::Received);
+        let has_received_email =
+            has_intake_status(IntakeStatus::Received) || has_intake_status(IntakeStatus::Omitted);
         if self.uses_email
             && !may_receive_email
             && !has_received_email
@@ -46,7 +53,6 @@ impl State {
         {
             return Err(find_link_failure(operation).unwrap_or(RegisterError::NoIntake));
         }
-        let is_polling = self.uses_email && has_intake_status(IntakeStatus::Unknown);
         let is_proof_final = self.is_source_exhausted
             || (stopwatch.get_elapsed_time() > proof_timeout && !is_polling)
             // A liar's email says nothing about that of an honest intake which is briefly unreachable.

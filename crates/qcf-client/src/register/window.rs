@@ -53,10 +53,10 @@ impl Session<'_> {
     /// Waits until `step` may go to the server at `index`.
     pub async fn acquire_permits(&self, index: ServerIndex, step: &Step) -> Permits<'_> {
         match step {
-            Step::CollectEmail => {
+            _ if step.is_poll() => {
                 let status = self.state.borrow().servers[usize::from(index)].intake_status;
                 let turn = match status {
-                    IntakeStatus::AwaitingEmail => {
+                    IntakeStatus::AwaitingEmail | IntakeStatus::Omitted => {
                         let turn = timeout(MAX_TURN_WAIT, self.window.repeated_polls.acquire());
                         turn.await.ok().and_then(Result::ok)
                     }

@@ -34,6 +34,9 @@ pub enum Step {
     RedeemEmail(Vec<u8>),
     /// Answered with [`RegistrationResponse::Shares`].
     CollectShares(Box<ShareRequest>),
+    /// Like [`Self::CollectEmail`], for a client that has an email already. Of a message of more than
+    /// `max_bytes`, the answer holds only the attestation, or no bytes if it needs none.
+    CollectSmallEmail { max_bytes: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,6 +90,13 @@ pub enum Refusal {
     NotIntake,
     #[error("{0}")]
     Email(ProofError),
+}
+
+impl Step {
+    /// Returns whether this step asks an intake server for the claim's email.
+    pub fn is_poll(&self) -> bool {
+        matches!(self, Self::CollectEmail | Self::CollectSmallEmail { .. })
+    }
 }
 
 impl ShareRequest {

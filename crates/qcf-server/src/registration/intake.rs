@@ -10,6 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use qcf_gateway::SlowLane;
 use qcf_mail::{
+    attestation::{prepend_attestations, split_attestations},
     dkim::VerifiedProof,
     inbound::{self, Mail, Receiver, ServerOptions, load_tls_acceptor},
     proof::ProofText,
@@ -95,10 +96,12 @@ impl Registrar {
 }
 
 impl ProofStore {
-    /// Returns the message that proves `claim`, or else why the last one that named it does not.
+    /// Returns the message that proves `claim`, or else why the last one that named it does not. Of a
+    /// message of more than `max_bytes`, returns only the attestation.
     pub fn collect(
         &self,
         claim: &Claim,
+        max_bytes: usize,
         network: &Network,
     ) -> Result<RegistrationResponse, Refusal> {
         let digest = claim.compute_digest(network).0;
@@ -110,7 +113,10 @@ impl ProofStore {
             .flatten()
             .find(|it| it.digest == digest)
         {
-            return Ok(RegistrationResponse::Email(Some(proof.message.clone())));
+            let (attestations, message) = split_attestations(&proof.message);
+            let message = if message.len() > max_bytes { &[] } else { message };
+            let email = prepend_attestations(&attestations, message);
+            return Ok(RegistrationResponse::Email(Some(email)));
         }
         // A refusal is reported once, so that a resumed registration waits for the corrected
         // message.

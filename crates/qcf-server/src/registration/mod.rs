@@ -147,9 +147,9 @@ impl Registrar {
                 state.challenger.check_code(&claim, &candidates, &context)?;
                 self.issue_token(claim, context).await
             }
-            Step::CollectEmail => {
-                let store = state.proof_store.as_ref().ok_or(Refusal::NotIntake)?;
-                Ok(store.collect(&claim, &context.network)?)
+            Step::CollectEmail => self.collect_email(&claim, usize::MAX, &context),
+            Step::CollectSmallEmail { max_bytes } => {
+                self.collect_email(&claim, max_bytes as usize, &context)
             }
             Step::RedeemEmail(message) => {
                 state.email_verifier.check_claim(&claim, &message, &context.network).await?;
@@ -163,6 +163,11 @@ impl Registrar {
                 Ok(response)
             }
         }
+    }
+
+    fn collect_email(&self, claim: &Claim, max_bytes: usize, context: &Context) -> StepResult {
+        let store = self.0.proof_store.as_ref().ok_or(Refusal::NotIntake)?;
+        Ok(store.collect(claim, max_bytes, &context.network)?)
     }
 
     async fn issue_token(&self, claim: Claim, context: Context) -> StepResult {

@@ -29,14 +29,14 @@ use tokio::{net::UdpSocket, runtime::Handle, task::block_in_place, time::sleep};
 
 use crate::fixture::{Fixture, Lie, get_reporter, list_intakes};
 
-type Signer = DkimSigner<Ed25519Key, Done>;
+pub type Signer = DkimSigner<Ed25519Key, Done>;
 
-const LOOPBACK_POLICY: &str = "v=spf1 ip4:127.0.0.1 -all";
+pub const LOOPBACK_POLICY: &str = "v=spf1 ip4:127.0.0.1 -all";
 /// The tests connect from loopback, so under this policy they are not the provider.
 const OTHER_HOST_POLICY: &str = "v=spf1 ip4:192.0.2.1 -all";
 const NO_POLICY: &str = "verification=1";
 
-async fn start_network(spf_record: &str) -> (Arc<Fixture>, Signer) {
+pub async fn start_network(spf_record: &str) -> (Arc<Fixture>, Signer) {
     start_servers(4, spf_record).await
 }
 
@@ -45,7 +45,7 @@ async fn start_servers(server_count: usize, spf_record: &str) -> (Arc<Fixture>, 
     start_with_signed_headers(server_count, spf_record, &signed_headers).await
 }
 
-async fn start_with_signed_headers(
+pub async fn start_with_signed_headers(
     server_count: usize,
     spf_record: &str,
     signed_headers: &[&str],
@@ -61,13 +61,17 @@ async fn start_with_signed_headers(
     (fixture, signer.headers(signed_headers.to_vec()))
 }
 
-fn build_signed_message(signer: &Signer, text: ProofText, footer: &str) -> String {
+pub fn build_signed_message(signer: &Signer, text: ProofText, footer: &str) -> String {
     let message = text.build_message(&get_reporter(), &list_intakes(), SystemTime::now());
     let message = String::from_utf8(message).unwrap() + footer;
     signer.sign(message.as_bytes()).unwrap().to_header() + &message
 }
 
-async fn deliver_message(fixture: &Fixture, index: usize, message: &str) -> Result<(), SendError> {
+pub async fn deliver_message(
+    fixture: &Fixture,
+    index: usize,
+    message: &str,
+) -> Result<(), SendError> {
     let config = SmtpConfig::for_plaintext(fixture.intake_sockets[index]);
     let client = SmtpClient::new(&config, "localhost").unwrap();
     client.send(&get_reporter(), &list_intakes()[index], message.as_bytes()).await
@@ -182,7 +186,7 @@ async fn attestations_that_arrive_together_cost_one_upload() {
             refusal_count.fetch_add(matches!(response, Refused(Refusal::Email(_))).into(), Relaxed);
             let attestation = Attestation::sign(&key, &get_reporter(), &digest);
             let email = Email(Some(prepend_attestations(&[attestation], message.as_bytes())));
-            Some(if matches!(request.step, Step::CollectEmail) { email } else { response })
+            Some(if request.step.is_poll() { email } else { response })
         });
         fixture.lies.lock().insert(index, answer_request);
     }

@@ -160,7 +160,7 @@ async fn false_email_is_uploaded_only_until_an_honest_server_has_refused_it() {
                 let digest =
                     if names_claim { request.claim.compute_digest(&network).0 } else { [0; 32] };
                 let email = format!("Subject: {}\r\n\r\n", ProofText { digest }.get_subject());
-                let is_lie = index == 12 && request.step == Step::CollectEmail;
+                let is_lie = index == 12 && request.step.is_poll();
                 Some(if is_lie { Email(Some(email.into())) } else { response })
             });
             fixture.lies.lock().insert(index, answer_request);
@@ -247,7 +247,7 @@ async fn stored_email_outlasts_a_dns_failure_and_a_lying_server() {
     assert!(error.to_string().contains("was refused"), "{error}");
 
     let forget_email: Lie = Arc::new(|_, request, response| {
-        Some(if request.step == Step::CollectEmail { Email(None) } else { response })
+        Some(if request.step.is_poll() { Email(None) } else { response })
     });
     fixture.lies.lock().extend((0..4).map(|index| (index, forget_email.clone())));
     let options = RegisterOptions { proof_timeout: Duration::ZERO, ..options };

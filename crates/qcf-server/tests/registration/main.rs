@@ -6,5 +6,6 @@ mod email;
 mod faults;
 mod fixture;
 mod notice;
+mod polls;
 mod slices;
 mod slow_link;

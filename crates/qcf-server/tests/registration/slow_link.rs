@@ -18,7 +18,7 @@ use qcf_client::{
     transport::{OperationContext, Transport, TransportError, TransportResponse},
 };
 use qcf_mail::proof::MAX_PROOF_BYTES;
-use qcf_protocol::{Descriptor, EpochRange, Request, Response, registration::Step};
+use qcf_protocol::{Descriptor, EpochRange, Request, Response};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::Mutex,
@@ -77,7 +77,7 @@ impl Transport for SlowLink {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        let is_poll = matches!(request, Request::Registration(it) if it.step == Step::CollectEmail);
+        let is_poll = matches!(request, Request::Registration(it) if it.step.is_poll());
         let index = self.fixture.get_network().get_config().roster.find_index(&server.identity_key);
         match index.filter(|_| is_poll && self.has_liars) {
             Some(0) if self.first_server_poll_count.fetch_add(1, SeqCst) > 0 => pending().await,
