@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{
-    Address, BackupStatus, Client, Digest, Draft, DraftStatus, InputError, Outcome, Profile,
+    Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, InputError, Outcome, Profile,
     ProfileError, Recipient, SendOptions, SendProgress, SendReport, SendStatus,
     core::UnknownCause,
     explanation::{NO_RECEIPT_TEXT, describe_outcome, describe_pending, describe_refusal},
@@ -235,6 +235,15 @@ fn keep_draft(profile: &Profile, edit: &DraftEdit) -> Result<Option<Digest>, Pro
 
 /// Keeps `edit`, whose send has failed with `error`, and adds where it is to that error.
 fn keep_draft_after(error: CommandError, profile: &Profile, edit: &DraftEdit) -> CommandError {
+    use InputError::{DraftAlreadySent, DraftBeingSent, DraftDeleted};
+    let is_claimed = matches!(
+        error.cause.downcast_ref(),
+        Some(Error::Input(DraftAlreadySent { .. } | DraftBeingSent | DraftDeleted))
+    );
+    // There is no text to keep, and after a signal the profile may still wait for another process's lock.
+    if is_claimed && edit.base.as_ref() == Some(&edit.draft) {
+        return error;
+    }
     let Ok(Some(id)) = keep_draft(profile, edit) else { return error };
     let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(&edit.draft));
     let cause = anyhow!(
@@ -510,4 +519,24 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         "bytes_received": report.traffic.bytes_received,
     });
     Report::new(json, text).with_exit(exit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unchanged_draft_that_was_sent_is_not_written_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::open(directory.path().join("profile"), None).unwrap();
+        let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
+        let draft = Draft::new(recipient.clone(), "sent");
+        let edited = Draft { id: draft.id, ..Draft::new(recipient, "edited") };
+        for (current, expected) in [(draft.clone(), vec![]), (edited.clone(), vec![edited])] {
+            let error = convert_error(InputError::DraftAlreadySent { record_id: draft.id });
+            let edit = DraftEdit { draft: current, base: Some(draft.clone()) };
+            keep_draft_after(error, &profile, &edit);
+            assert!(profile.list_drafts().unwrap() == expected);
+        }
+    }
 }
