@@ -59,6 +59,11 @@ pub enum AddressError {
     SlashAfterScheme,
     #[error("a punctuation mark or a symbol follows the address; remove it")]
     TrailingPunctuation,
+    #[error(
+        "the domain has a full-width or ideographic full stop after a dot; remove any text that \
+         follows the address, or write that full stop as a dot"
+    )]
+    MixedFullStops,
     #[error("the address has no @ sign")]
     MissingAtSign,
     #[error("the address has more than one @ sign")]
@@ -219,6 +224,11 @@ fn parse_typed(text: &str) -> Result<Address, AddressError> {
     let is_sign = |c: char| !c.is_ascii() && signs.contains(get_category(c));
     if top_level.chain(text.chars().next_back()).any(is_sign) {
         return Err(AddressError::TrailingPunctuation);
+    }
+    // Chinese and Japanese put no space after these, and UTS 46 maps them to a dot.
+    let later_labels = text.rsplit('@').next().and_then(|domain| domain.split_once('.'));
+    if later_labels.is_some_and(|(_, it)| it.contains(['\u{3002}', '\u{ff0e}', '\u{ff61}'])) {
+        return Err(AddressError::MixedFullStops);
     }
     Ok(address)
 }

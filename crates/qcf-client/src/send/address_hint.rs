@@ -100,9 +100,12 @@ fn has_adjoining_text(local_part: &str, domain: &str) -> bool {
     let has_prefix = local_part.starts_with(|it| is_sign(it) && !"+_".contains(it))
         || !local_part.is_single_script()
         || (domain.is_ascii() && !format!("a{local_part}").as_str().is_single_script());
+    let is_other_script = |(_, label): (&str, &str)| {
+        name.is_ascii() || !format!("{label}{top_level}").as_str().is_single_script()
+    };
     let has_suffix = !top_level.is_single_script()
         || top_level.contains(char::is_numeric)
-        || (!top_level.is_ascii() && name.is_ascii() && name.contains('.'))
+        || (!top_level.is_ascii() && name.rsplit_once('.').is_some_and(is_other_script))
         || name.contains(|it: char| !it.is_ascii() && is_sign(it));
     has_prefix || has_suffix
 }
@@ -214,7 +217,8 @@ mod tests {
     #[test]
     fn pasted_text_and_capitals_that_are_kept_get_a_hint() {
         let addresses = "ada@news.example请联系 邮箱ada@news.example 'ada@news.example 请联系123456@qq.com \
-            「123456@qq.com «иван@почта.рф ada@paper.com。谢谢 ada@paper.de² ada@paper.com—www.paper.com";
+            「123456@qq.com «иван@почта.рф ada@paper.com.谢谢 ada@paper.de² ada@paper.com—www.paper.com \
+            ada@münchen.de.Спасибо ada@münchen。de。谢谢 иван@почта.рф.谢谢";
         for address in addresses.split_whitespace() {
             assert_eq!(find_hint_for(address), Some(AddressHint::AdjoiningText), "{address}");
         }
@@ -230,7 +234,7 @@ mod tests {
     fn real_addresses_get_no_hint() {
         let addresses = "ada@news.example ada@ymail.com ada@mail.com ada@hotmail.be ada@love.com ada@firm.co \
             ada@clinic.vet josé@news.example mıra@news.example ada@bücher.example иван@почта.рф 田中@例え.jp o'brien@news.example ノリコ@例え.jp \
-            ada@firm.vermögensberatung ada@例え.みんな +15550100@fax.example _ada@news.example 田中123@例え.jp ADA@news.example";
+            ada@firm.vermögensberatung ada@例え.みんな иван@мой.сайт.рф +15550100@fax.example _ada@news.example 田中123@例え.jp ADA@news.example";
         for address in addresses.split_whitespace() {
             assert_eq!(find_hint_for(address), None, "{address}");
         }

@@ -74,11 +74,11 @@ pub(super) fn has_ticket_number_after(text: &str, is_boundary: impl Fn(char) -> 
     let (original, text) = (text, text.to_ascii_lowercase());
     let is_numbered = |(offset, noun): (usize, &str)| {
         let is_separator = |character| is_invisible(character) || ":.#".contains(character);
-        let rest = skip_verb(&text[offset + noun.len()..]).trim_start_matches([':', '-', '(', '[']);
-        let rest = skip_verb(rest);
+        let is_opener = |character| is_invisible(character) || ":-([".contains(character);
+        let rest = skip_verb(skip_verb(&text[offset + noun.len()..]).trim_start_matches(is_opener));
         let starts_with_digit = |text: &str| text.starts_with(|it: char| it.is_ascii_digit());
         let is_identifier = |text: &str| {
-            let number = skip_verb(text).trim_start_matches(is_separator);
+            let number = skip_verb(text).trim_start_matches(|it| is_separator(it) || is_opener(it));
             let prefix_size = number
                 .bytes()
                 .take(MAX_NUMBER_PREFIX_SIZE)

@@ -165,7 +165,9 @@ async fn charset_without_a_decoder_hides_no_ticket_number() {
 #[tokio::test]
 async fn ticket_number_after_a_hyphen_or_a_bracket_is_refused() {
     let (fixture, body) = (Fixture::start().await, PROOF.get_body());
-    for text in ["Ticket-ID: 4711", "Ticket [#4711]", "Ticket-Nr. 4711", "Ticket (4711)"] {
+    let texts = "Ticket-ID: 4711|Ticket [#4711]|Ticket-Nr. 4711|Ticket (4711)|Ticket: [#4711]|Ticket: (4711)|\
+        Ticket ID - 4711|Ticket ID [4711]|Ticket-ID: [4711]|Ticket No. (4711)";
+    for text in texts.split('|') {
         let signed = fixture.sign(&replace_body("", &format!("{body}{text}\r\n")));
         assert_eq!(fixture.get_refusal(&signed).await, Some(AlteredText), "{text}");
     }
