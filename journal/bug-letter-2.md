@@ -15,6 +15,9 @@ An intake's own verification is unchanged.
 | Concurrent lookups | Four times the file descriptors that a server reserves for them |
 | A quarter of the time for each | Fails honest mail behind a slow resolver |
 
-**Cost.** None. Such an email still delays the registration by 29 s, since the client repeats a temporary refusal four times before it polls again. It did so before with one signature.
+Such an email still delayed the registration by 29 s, since the client repeated a temporary refusal four times before it polled again. Now the first refusal resumes the polls,
+and the delay on real processes is 5 s.
 
-**Test.** `email_whose_key_lookups_hang_is_refused_within_the_timeout_of_a_call` in `qcf-server`'s registration tests.
+**Cost.** If an honest server's lookup fails, the client may download another copy meanwhile.
+
+**Tests.** `email_whose_key_lookups_hang_is_refused_within_the_timeout_of_a_call` and `email_whose_key_lookup_fails_does_not_pause_the_polls_for_its_retries` in `qcf-server`'s registration tests.
