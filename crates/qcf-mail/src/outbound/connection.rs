@@ -5,11 +5,12 @@
 
 use std::{io, time::Duration};
 
+use data_encoding::BASE64;
 use mail_send::{Credentials, smtp::AssertReply};
 use qcf_protocol::address::Address;
 use smtp_proto::{
-    EXT_8BIT_MIME, EXT_CHUNKING, EXT_PIPELINING, EXT_SMTP_UTF8, EhloResponse,
-    response::parser::ResponseReceiver,
+    AUTH_LOGIN, AUTH_PLAIN, EXT_8BIT_MIME, EXT_CHUNKING, EXT_PIPELINING, EXT_SMTP_UTF8,
+    EhloResponse, response::parser::ResponseReceiver,
 };
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufStream},
@@ -94,8 +95,7 @@ impl Connector {
             capabilities = session.ehlo(&self.hello_domain).await?;
         }
         if let Some((username, password)) = &self.login {
-            let credentials = Credentials::new(username.as_str(), password.as_str());
-            let login = session.authenticate(&credentials, &capabilities).await;
+            let login = authenticate(&mut session, &capabilities, username, password).await;
             login.map_err(|_| SendError::Authentication)?;
         }
         Ok(Connection { session, capabilities, mail_count: 0 })
@@ -198,6 +198,34 @@ impl Connection {
     }
 }
 
+/// Tries PLAIN, and then LOGIN unless the credentials were refused.
+async fn authenticate(
+    session: &mut Session,
+    capabilities: &EhloResponse<String>,
+    username: &str,
+    password: &str,
+) -> mail_send::Result<()> {
+    let auth_mechanisms = capabilities.auth_mechanisms & AUTH_PLAIN;
+    let plain_only = EhloResponse { auth_mechanisms, ..EhloResponse::default() };
+    let result =
+        session.authenticate(Credentials::new(username, password), plain_only).await.map(drop);
+    let should_try_login = match &result {
+        Err(mail_send::Error::AuthenticationFailed(reply)) => reply.code != 535,
+        result => matches!(result, Err(mail_send::Error::UnsupportedAuthMechanism)),
+    };
+    if !should_try_login || capabilities.auth_mechanisms & AUTH_LOGIN == 0 {
+        return result;
+    }
+    // `mail_send` accepts only certain prompts. Relays word them differently, in the same order.
+    let mut reply = session.cmd("AUTH LOGIN\r\n").await?;
+    for value in [username, password] {
+        reply.assert_code(334)?;
+        let encoded = Zeroizing::new(BASE64.encode(value.as_bytes()));
+        reply = session.cmd(Zeroizing::new([&encoded, "\r\n"].concat())).await?;
+    }
+    reply.assert_code(235)
+}
+
 fn create_session(stream: Box<dyn Stream>) -> Session {
     Session { stream: BufStream::new(stream), timeout: OPERATION_TIMEOUT }
 }
@@ -229,5 +257,68 @@ fn load_login(config: &SmtpConfig) -> Result<Option<(String, Zeroizing<String>)>
             Ok(Some((username.clone(), Zeroizing::new(password.to_owned()))))
         }
         _ => Err(SmtpConfigError::Invalid("username and password_file must be set together")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAIN_REQUEST: &str = "AUTH PLAIN AHFjZgBzZWNyZXQ=";
+    const LOGIN_REQUESTS: [&str; 3] = ["AUTH LOGIN", "cWNm", "c2VjcmV0"];
+
+    /// Authenticates as `qcf` with the password `secret` to a relay that answers each line with the
+    /// next of `replies`. Returns whether that succeeded, and all lines that the relay received.
+    async fn run_login(auth_mechanisms: u64, replies: &[&str]) -> (bool, Vec<String>) {
+        let (client, server) = tokio::io::duplex(1024);
+        let run_client = async {
+            let capabilities = EhloResponse { auth_mechanisms, ..EhloResponse::default() };
+            let mut session = create_session(Box::new(client));
+            authenticate(&mut session, &capabilities, "qcf", "secret").await.is_ok()
+        };
+        let run_relay = async {
+            let (mut lines, mut requests) = (BufStream::new(server).lines(), Vec::new());
+            while let Some(line) = lines.next_line().await.unwrap() {
+                let reply = format!("{}\r\n", replies.get(requests.len()).unwrap_or(&"500 No"));
+                lines.get_mut().get_mut().write_all(reply.as_bytes()).await.unwrap();
+                requests.push(line);
+            }
+            requests
+        };
+        tokio::join!(run_client, run_relay)
+    }
+
+    #[tokio::test]
+    async fn login_succeeds_with_any_prompt() {
+        // `Username:`, `Username`, `User:` and an empty prompt.
+        for prompt in ["334 VXNlcm5hbWU6", "334 VXNlcm5hbWU=", "334 VXNlcjo=", "334 "] {
+            let (is_ok, requests) =
+                run_login(AUTH_LOGIN, &[prompt, "334 UGFzc3dvcmQ6", "235 OK"]).await;
+            assert!(is_ok, "{prompt}");
+            assert_eq!(requests, LOGIN_REQUESTS);
+        }
+    }
+
+    #[tokio::test]
+    async fn login_stops_at_a_refusal() {
+        for prompt_count in 0..3 {
+            let mut replies = vec!["334 VXNlcm5hbWU6", "334 UGFzc3dvcmQ6"];
+            replies.insert(prompt_count, "535 Refused");
+            let (is_ok, requests) = run_login(AUTH_LOGIN, &replies).await;
+            assert!(!is_ok);
+            assert_eq!(requests, LOGIN_REQUESTS[..=prompt_count]);
+        }
+    }
+
+    #[tokio::test]
+    async fn login_follows_plain_unless_the_credentials_were_refused() {
+        let mechanisms = AUTH_PLAIN | AUTH_LOGIN;
+        assert_eq!(run_login(mechanisms, &["235 OK"]).await, (true, vec![PLAIN_REQUEST.into()]));
+        assert_eq!(run_login(mechanisms, &["535 No"]).await, (false, vec![PLAIN_REQUEST.into()]));
+        assert_eq!(run_login(AUTH_PLAIN, &["504 No"]).await, (false, vec![PLAIN_REQUEST.into()]));
+        let replies = ["504 No", "334 VXNlcm5hbWU6", "334 UGFzc3dvcmQ6", "235 OK"];
+        let (is_ok, requests) = run_login(mechanisms, &replies).await;
+        assert!(is_ok);
+        assert_eq!(requests[1..], LOGIN_REQUESTS);
     }
 }
