@@ -1,8 +1,13 @@
 //! Single delivery attempts over pooled SMTP connections.
 
+use std::{io, time::Duration};
+
 use parking_lot::Mutex;
 use qcf_protocol::address::Address;
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, timeout},
+};
 
 use super::{
     SendError, SmtpConfig, SmtpConfigError,
@@ -43,7 +48,20 @@ impl SmtpClient {
         recipient: &Address,
         message: &[u8],
     ) -> Result<(), SendError> {
-        let _slot = self.connection_slots.acquire().await;
+        self.send_with_slot_timeout(sender, recipient, message, Duration::MAX).await
+    }
+
+    /// Like [`Self::send`], but fails if other mails still hold the connections after `slot_timeout`.
+    /// That does not cancel a handshake or a transaction, so that a backlog still drains.
+    pub(super) async fn send_with_slot_timeout(
+        &self,
+        sender: &Address,
+        recipient: &Address,
+        message: &[u8],
+        slot_timeout: Duration,
+    ) -> Result<(), SendError> {
+        let start = Instant::now();
+        let _slot = acquire_slot(&self.connection_slots, slot_timeout).await?;
         let send_on = async |connection: Connection| {
             let connection = connection.send(sender, recipient, message).await?;
             if connection.mail_count < self.max_mails_per_connection {
@@ -61,7 +79,16 @@ impl SmtpClient {
                 result => return result,
             }
         }
-        let pending_slot = self.pending_connection_slots.acquire().await;
+        let slot_timeout = slot_timeout.saturating_sub(start.elapsed());
+        let pending_slot = acquire_slot(&self.pending_connection_slots, slot_timeout).await?;
         send_on(self.connector.connect(|| drop(pending_slot)).await?).await
     }
+}
+
+async fn acquire_slot(
+    slots: &Semaphore,
+    slot_timeout: Duration,
+) -> Result<SemaphorePermit<'_>, SendError> {
+    let slot = timeout(slot_timeout, slots.acquire()).await.ok().and_then(Result::ok);
+    slot.ok_or(SendError::Connection(io::ErrorKind::TimedOut))
 }

@@ -34,7 +34,8 @@ pub struct SmtpConfig {
     /// The delay before the first retry. It doubles with each failure, up to `max_retry_delay_ms`.
     pub first_retry_delay_ms: u64,
     pub max_retry_delay_ms: u64,
-    /// A mail is dropped when an attempt fails this long after it was queued.
+    /// A mail is dropped when an attempt fails this long after it was queued. An attempt also
+    /// fails if it has no connection by then, and has waited 60 s for one.
     pub max_queue_time_ms: u64,
 }
 

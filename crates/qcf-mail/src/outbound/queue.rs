@@ -15,6 +15,9 @@ use zeroize::Zeroizing;
 
 use super::{SendError, SmtpClient, SmtpConfig, SmtpConfigError};
 
+/// The last attempt, which may start after `max_queue_time_ms`, waits this long for a connection.
+const MIN_SLOT_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Counts of mails since the queue was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct QueueStatistics {
@@ -107,8 +110,18 @@ impl QueueState {
         let queued_at = Instant::now();
         let max_queue_time = Duration::from_millis(self.config.max_queue_time_ms);
         let mut backoff = self.config.create_backoff();
-        // Boxed so that a mail that waits for its retry does not hold the SMTP state's memory.
-        while let Err(error) = Box::pin(self.client.send(&self.sender, recipient, message)).await {
+        let send = || {
+            let slot_timeout =
+                max_queue_time.saturating_sub(queued_at.elapsed()).max(MIN_SLOT_TIMEOUT);
+            // Boxed so that a mail that waits for its retry does not hold the SMTP state's memory.
+            Box::pin(self.client.send_with_slot_timeout(
+                &self.sender,
+                recipient,
+                message,
+                slot_timeout,
+            ))
+        };
+        while let Err(error) = send().await {
             if !error.is_temporary() {
                 return count_failure(&self.refused, error, "a mail was refused and is dropped");
             }

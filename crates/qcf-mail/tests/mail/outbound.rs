@@ -131,6 +131,34 @@ async fn mail_is_dropped_after_its_queue_time() {
     assert_eq!((statistics.expired, statistics.sent), (1, 0));
 }
 
+#[tokio::test(start_paused = true)]
+async fn mails_expire_while_they_wait_for_a_relay_that_never_greets() {
+    // With 2 connections, mails wait for the pool. With 48, they wait for a greeting of another.
+    for max_connections in [2, 48] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = SmtpConfig::for_plaintext(listener.local_addr().unwrap());
+        let queue =
+            create_queue(SmtpConfig { max_queue_time_ms: 90_000, max_connections, ..config });
+        for index in 0..40 {
+            queue.enqueue(parse_address("ada@news.example"), build_challenge(index));
+        }
+        tokio::time::sleep(Duration::from_secs(200)).await;
+        let statistics = queue.get_statistics();
+        assert_eq!((statistics.pending, statistics.expired), (0, 40), "{max_connections}");
+    }
+}
+
+#[tokio::test]
+async fn mails_wait_for_their_first_attempt_if_the_queue_time_is_zero() {
+    let (address, _) = start_recorder(ServerOptions::default(), 0).await;
+    let config = SmtpConfig::for_plaintext(address);
+    let queue = create_queue(SmtpConfig { max_queue_time_ms: 0, max_connections: 1, ..config });
+    for index in 0..50 {
+        queue.enqueue(parse_address("ada@news.example"), build_challenge(index));
+    }
+    assert_eq!(wait_until_empty(&queue).await, QueueStatistics { sent: 50, ..Default::default() });
+}
+
 #[tokio::test]
 async fn permanent_refusal_is_not_retried_and_quotes_no_address() {
     let (address, recorder) = start_recorder(ServerOptions::default(), 0).await;
