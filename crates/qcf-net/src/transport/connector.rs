@@ -26,6 +26,8 @@ const PROXY_HANDSHAKE_STAGGER: Duration = Duration::from_secs(2);
 /// [`REPLACEMENT_ROUND_TRIP_COUNT`] measured round trips.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLACEMENT_ROUND_TRIP_COUNT: u32 = 5;
+/// A later dial on a new circuit would only prolong the failure of an outage.
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(30);
 /// The wait for overtaken dials takes this much of a step's timeout at most. It covers three paused relays.
 const MAX_OVERTAKEN_DIAL_TIME: Duration = Duration::from_secs(3);
 
@@ -134,9 +136,10 @@ impl<'a> Connector<'a> {
         let mut stagger_factor = 1u32;
         let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
         let (start, mut errors) = (Instant::now(), Vec::new());
+        let (mut has_redialed, mut redial_index) = (false, None);
         loop {
             let dial_start = Instant::now();
-            dials.extend(undialed.next().map(|index| {
+            dials.extend(undialed.next().or(redial_index.take()).map(|index| {
                 self.pool
                     .connect_relay(index, self.context)
                     .map(move |result| (index, dial_start, result))
@@ -146,6 +149,12 @@ impl<'a> Connector<'a> {
                 result = dials.next() => result,
                 () = self.wait_until_dial_is_late(stagger_factor) => {
                     stagger_factor = stagger_factor.saturating_mul(2);
+                    if undialed.len() == 0 && dials.len() == 1 && !has_redialed {
+                        has_redialed = true;
+                        let late_index = candidates.iter().find(|index| !excluded.contains(index));
+                        redial_index = late_index.copied().filter(|_| self.should_redial(start));
+                        redial_index.inspect(|&index| self.context.connections.detach_dial(index));
+                    }
                     continue;
                 }
             };
@@ -154,9 +163,12 @@ impl<'a> Connector<'a> {
                     self.record_overtaken_time(dial_start - start, dial_start.elapsed());
                     let overtaken = candidates.iter().take_while(|&&other| other != index);
                     overtaken.for_each(|&other| self.record_failure(other));
+                    excluded.retain(|&other| other != index);
                     return Ok(connection);
                 }
                 Some((_, _, Err(error @ ErrorKind::ProxyUnavailable(_)))) => return Err(error),
+                // Both dials of one relay have failed.
+                Some((index, _, Err(_))) if excluded.contains(&index) => {}
                 Some((index, _, Err(error))) => {
                     excluded.push(index);
                     errors.push(error);
@@ -164,6 +176,14 @@ impl<'a> Connector<'a> {
                 None => return Err(select_error(errors, self.pool.get_relay_count())),
             }
         }
+    }
+
+    /// Returns whether the only relay that is left, whose dial is late, is dialed on a new circuit too.
+    /// A relay that has sent a wait notice is overloaded, and its circuit works.
+    fn should_redial(self, start: Instant) -> bool {
+        self.pool.proxy_address.is_some()
+            && self.context.get_meter().get_wait_notice_count() == 0
+            && start.elapsed() < MAX_REDIAL_DELAY
     }
 
     /// A dial that starts `wait` after the first and connects in a shorter `dial_time` shows that the link

@@ -41,6 +41,8 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// The circuits of an anonymity network often pause for a few seconds.
 pub const PROXY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Once one connection has stalled, another that lags this long does not show a working link.
+const STALL_LAG: Duration = Duration::from_secs(2);
 /// Under [`Pooling::Shared`], the interval between attempts to use a failed relay again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Under [`Pooling::PerOperation`], how long a failed relay is tried last. A probe would be a
@@ -70,6 +72,8 @@ pub struct RelayConnection {
     pub verified_keys: Mutex<HashMap<ed25519::PublicKey, VerifiedGatewayKey>>,
     /// The size of the greeting, until a response has reported it.
     pub unreported_bytes: AtomicU64,
+    /// Until then, `channel` counts as responsive even if it has been silent since the handshake.
+    silence_deadline: Instant,
 }
 
 type DialResult = Result<Arc<RelayConnection>, ErrorKind>;
@@ -98,6 +102,7 @@ pub struct Connections {
     states: Mutex<HashMap<usize, ConnectionState>>,
     /// Whether one has been abandoned.
     has_abandoned: AtomicBool,
+    has_detached_dial: AtomicBool,
 }
 
 enum ConnectionState {
@@ -277,6 +282,11 @@ impl RelayConnection {
     pub fn replace_greeting(&self, greeting: RelayGreeting) {
         *self.greeting.lock() = (Arc::new(greeting), Instant::now());
     }
+
+    /// Returns whether the connection is too new to be found silent, or lags.
+    fn may_be_stalled(&self) -> bool {
+        Instant::now() < self.silence_deadline || self.channel.get_lag().duration >= STALL_LAG
+    }
 }
 
 impl Connections {
@@ -292,13 +302,27 @@ impl Connections {
         matches!(states.get(&relay_index), Some(ConnectionState::Open(it)) if !it.channel.is_closed())
     }
 
+    /// Makes the next call to the relay start a dial beside the running one. Only the first call of this
+    /// method has an effect, so concurrent calls share the second dial.
+    pub fn detach_dial(&self, relay_index: usize) {
+        let mut states = self.states.lock();
+        if matches!(states.get(&relay_index), Some(ConnectionState::Dialing(_)))
+            && !self.has_detached_dial.swap(true, Relaxed)
+        {
+            states.remove(&relay_index);
+        }
+    }
+
     pub fn are_all_silent(&self) -> bool {
-        let states = self.states.lock();
+        let (states, has_abandoned) = (self.states.lock(), self.has_abandoned.load(Relaxed));
         let is_silent = states.values().filter_map(|state| match state {
-            ConnectionState::Open(connection) => Some(!connection.channel.is_responsive()),
+            ConnectionState::Open(connection) => Some(
+                !connection.channel.is_responsive()
+                    || (has_abandoned && connection.may_be_stalled()),
+            ),
             ConnectionState::Dialing(_) => None,
         });
-        is_silent.reduce(|left, right| left && right).unwrap_or(self.has_abandoned.load(Relaxed))
+        is_silent.reduce(|left, right| left && right).unwrap_or(has_abandoned)
     }
 }
 
@@ -355,6 +379,7 @@ impl Relay {
             greeting: Mutex::new((Arc::new(greeting), Instant::now())),
             verified_keys: Mutex::default(),
             unreported_bytes: AtomicU64::new(channel.get_greeting().len() as u64),
+            silence_deadline: Instant::now() + silence_timeout + 2 * channel.get_handshake_time(),
             channel,
         })
     }

@@ -77,6 +77,10 @@ impl Socks5Dialer {
             Some(error @ SocksError::InvalidTargetAddress(_)) => {
                 Socks5Error::Target(error.to_string())
             }
+            // A server of a text protocol may wait for the end of a line.
+            None if !has_answered.load(Relaxed) => blame_proxy(&format_args!(
+                "no answer within {GREETING_TIMEOUT:?}; it is hung, or is not a SOCKS5 proxy"
+            )),
             _ if !has_answered.load(Relaxed) => blame_proxy(&WRONG_PROTOCOL),
             Some(SocksError::InvalidResponseVersion) => blame_proxy(&WRONG_PROTOCOL),
             Some(
@@ -125,6 +129,21 @@ mod tests {
             let error = get_error(&[&[5, 0], &reply]).await;
             assert!(matches!(error, Socks5Error::Target(_)), "{reply:?}: {error}");
         }
+    }
+
+    #[tokio::test]
+    async fn proxy_that_does_not_answer_is_reported_as_silent() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialer = Socks5Dialer::new(listener.local_addr().unwrap().to_string());
+        let read_greeting = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.read_u8().await.unwrap();
+            tokio::time::pause();
+            socket
+        };
+        let (result, _socket) = tokio::join!(dialer.connect("relay.example:443"), read_greeting);
+        let Err(Socks5Error::Proxy(cause)) = result else { panic!("{result:?}") };
+        assert!(cause.contains("no answer within 10s"), "{cause}");
     }
 
     #[tokio::test]

@@ -114,9 +114,7 @@ async fn microsocks_carries_requests_and_failures_name_their_party() {
     assert!(matches!(error.kind, ErrorKind::RelayUnavailable(_)), "{error:?}");
 }
 
-/// journal/bug-browser-4.md
 #[tokio::test]
-#[should_panic(expected = "the only relay is not dialed on a new circuit")]
 async fn circuit_that_stalls_before_the_handshake_is_replaced_with_a_single_relay() {
     let cluster = Cluster::start(1);
     let (mut proxy, (sender, _reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
@@ -131,4 +129,19 @@ async fn circuit_that_stalls_before_the_handshake_is_replaced_with_a_single_rela
     let result =
         timeout(Duration::from_secs(20), transport.connect(&cluster.create_context())).await;
     result.ok().and_then(Result::ok).expect("the only relay is not dialed on a new circuit");
+}
+
+#[tokio::test]
+async fn concurrent_calls_dial_a_relay_that_never_greets_on_two_circuits_in_all() {
+    let cluster = Cluster::start(1);
+    let (mut proxy, (sender, reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
+    let paused_relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relays = vec![paused_relay.local_addr().unwrap()];
+    proxy.start(|listener| serve_socks5(listener, relays, sender));
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let context = cluster.create_context();
+    let results = futures::future::join_all([(); 4].map(|()| transport.connect(&context))).await;
+    assert!(results.iter().all(Result::is_err));
+    assert_eq!(reports.len(), 2);
 }

@@ -174,3 +174,21 @@ async fn circuit_to_the_only_relay_that_goes_silent_is_replaced() {
     core.start_operation().get_fresh_checkpoint().await.unwrap();
     assert!(start.elapsed() > Duration::from_secs(4), "the first circuit has answered");
 }
+
+#[tokio::test]
+async fn timeout_names_the_link_if_every_circuit_goes_silent() {
+    let (cluster, [mut circuit, mut proxy]) =
+        (Cluster::start(1), [(); 2].map(|()| Node::reserve_port()));
+    let relay = cluster.relays[0].get_address();
+    circuit.start(|listener| throttle_relay(listener, relay, 1, Duration::from_secs(3600)));
+    let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
+    proxy.start(|listener| serve_socks5(listener, vec![circuit.get_address()], sender));
+    cluster.wait_for_complete_greeting().await;
+
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let core = Core::new(cluster.keys.network.clone(), Arc::new(transport), Timing::default());
+    let error = core.start_operation().get_fresh_checkpoint().await.unwrap_err();
+    assert!(reports.len() > 1, "the first circuit was not replaced");
+    assert!(error.is_link_failure(), "{error}");
+}
