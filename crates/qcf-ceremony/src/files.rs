@@ -1,9 +1,9 @@
 //! Durable, versioned files: private binary ones for keys, and TOML ones that operators exchange.
 
 use std::{
-    fs::{self, DirBuilder, OpenOptions},
+    fs::{self, DirBuilder, OpenOptions, Permissions},
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::Path,
 };
 
@@ -102,6 +102,11 @@ pub(crate) fn erase_path(path: &Path) -> Result<(), Error> {
 
 fn erase_existing_path(path: &Path) -> io::Result<()> {
     let metadata = fs::symlink_metadata(path)?;
+    let mode = if metadata.is_dir() { 0o700 } else { 0o600 };
+    if !metadata.is_symlink() && metadata.permissions().mode() & mode != mode {
+        // The operator may have made it read-only. If it has another owner, the steps below decide.
+        let _ = fs::set_permissions(path, Permissions::from_mode(mode));
+    }
     if metadata.is_dir() {
         for entry in fs::read_dir(path)? {
             erase_path(&entry?.path()).map_err(io::Error::other)?;
@@ -117,4 +122,30 @@ fn erase_existing_path(path: &Path) -> io::Result<()> {
         fs::remove_file(path)?;
     }
     sync_parent(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use super::*;
+
+    #[test]
+    fn read_only_file_in_a_read_only_directory_is_erased() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("roster");
+        let path = directory.join("roster.key");
+        fs::create_dir(&directory).unwrap();
+        fs::write(&path, b"secret").unwrap();
+        let handles = [(&path, 0o400), (&directory, 0o500)].map(|(path, mode)| {
+            fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+            File::open(path).unwrap()
+        });
+        erase_path(&directory).unwrap();
+        assert!(!directory.exists());
+        assert!(io::read_to_string(&handles[0]).unwrap().bytes().all(|byte| byte == 0));
+        // Root may write regardless of the mode.
+        let modes = handles.map(|handle| handle.metadata().unwrap().permissions().mode() & 0o777);
+        assert_eq!(modes, [0o600, 0o700]);
+    }
 }
