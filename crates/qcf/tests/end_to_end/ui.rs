@@ -441,6 +441,23 @@ fn repeated_and_outdated_forms_and_a_changed_profile_get_true_labels() {
 }
 
 #[test]
+fn wipe_asks_again_if_the_page_cannot_read_the_profile() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let ui = TestUi::launch(&source);
+    let passphrase = source.build_command(&["passphrase"]);
+    passphrase.with_variable("QCF_NEW_PASSPHRASE", "open sesame").run_json().expect_json(0);
+
+    let question = ui.post("wipe", "");
+    question.expect(422, "Nothing was wiped");
+    question.expect(422, "Another command has changed the profile's passphrase");
+    assert!(source.profile.join("profile.db").exists());
+    let field = question.find_between(r#"type="hidden" name=""#, "\"");
+    ui.post("wipe", &format!("{field}=")).expect(200, "The profile is wiped");
+    assert!(!source.profile.exists());
+}
+
+#[test]
 fn accepted_request_shows_when_its_receipt_is_due_also_after_a_restart() {
     let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
     let source = cluster.create_client("source");

@@ -1,17 +1,23 @@
 //! Destroying the profile, which also ends `qcf ui`.
 
-use axum::response::IntoResponse;
+use axum::{
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
 use maud::{Markup, html};
-use qcf_client::{Digest, Error, Profile, SendStatus};
+use qcf_client::{Digest, Error, Profile, ProfileError, ProfileErrorKind, SendStatus};
 
 use super::AppState;
 use crate::{
     describe::WIPE_CAVEAT,
     ui::{
         form::PostedForm,
-        layout::{PageError, PageResult, Section, render_frame},
+        layout::{PageError, PageResult, Section, Tone, render_banner, render_frame},
     },
 };
+
+/// Confirms a wipe although the pending text could not be read.
+const UNREADABLE_FIELD: &str = "unreadable";
 
 /// What a wipe would destroy before it has reached the network.
 struct PendingText {
@@ -23,15 +29,19 @@ struct PendingText {
     missing_backup_ids: Vec<Digest>,
 }
 
-/// Asks again if the profile has pending text of which the form did not warn.
+/// Asks again if the profile has pending text of which the form did not warn, or cannot be read.
 pub async fn wipe_profile(app: AppState, form: PostedForm) -> PageResult {
-    // A profile that cannot be read must still be wiped.
-    if let Ok(pending) = app.use_profile(PendingText::load).await
-        && pending.list_fields().any(|name| !form.has_field(&name))
-    {
-        let cause = "Nothing was wiped: the profile has changed since that page was shown. Read the warning below, and press Wipe permanently again.";
-        let form = render_wipe_form(&app, true).await?;
-        return app.render_rejected_form(Section::Profile, cause, form).await;
+    match app.use_profile(|profile| Ok(PendingText::load(profile))).await? {
+        Ok(pending) if pending.list_fields().any(|name| !form.has_field(&name)) => {
+            let cause = "Nothing was wiped: the profile has changed since that page was shown. Read the warning below, and press Wipe permanently again.";
+            let form = render_wipe_form(&app, true).await?;
+            return app.render_rejected_form(Section::Profile, cause, form).await;
+        }
+        // A profile that is gone, as after the first post of a double click, has no text to lose.
+        Ok(_) | Err(Error::Profile(ProfileError { kind: ProfileErrorKind::Removed, .. })) => {}
+        // A profile that cannot be read must still be wiped.
+        Err(_) if form.has_field(UNREADABLE_FIELD) => {}
+        Err(error) => return Ok(render_unreadable_warning(&error.into())),
     }
     static IS_WIPED: tokio::sync::Mutex<bool> = tokio::sync::Mutex::const_new(false);
     // On a task of its own, so that closing the tab does not leave the command running.
@@ -87,6 +97,21 @@ pub async fn render_wipe_form(app: &AppState, is_open: bool) -> Result<Markup, P
             }
         }
     })
+}
+
+/// Reads nothing from the profile, unlike the frame of other pages.
+fn render_unreadable_warning(error: &PageError) -> Response {
+    let content = html! {
+        (render_banner(Tone::Caution, &format!("Nothing was wiped yet. {error}")))
+        .card {
+            p { strong { "qcf ui cannot read the profile, which may hold unsent drafts or notes that have no receipt. A wipe destroys those too." } }
+            form method="post" action="wipe" {
+                input type="hidden" name=(UNREADABLE_FIELD);
+                button.destructive { "Wipe permanently" }
+            }
+        }
+    };
+    (StatusCode::UNPROCESSABLE_ENTITY, render_frame(&[], None, None, content)).into_response()
 }
 
 impl PendingText {
