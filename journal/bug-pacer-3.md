@@ -14,6 +14,8 @@ Any collected email pauses the polls, while its tokens and further copies offset
 | Real processes, 40 intakes, one run each | Before | After |
 |---|---|---|
 | 200 and 215 kB, mailed after 20 to 120 s | No token at 900 s | First token at 209 to 313 s |
+| 200 kB, killed at 961 s with 13 tokens, and continued | Not run | 16 tokens when the test ended at 1,200 s |
+| 100 kB | First token at 518 s | Registered in 1,136 s |
 | 200 kB after a false email | Not run | First token at 260 s |
 | 30 kB | Registered in 506 s, 943 kB down | 421 s, 532 kB |
 | 30 kB after a false email | Unfinished at 1,000 s, 3.2 MB up | 448 s, 1.6 MB |
