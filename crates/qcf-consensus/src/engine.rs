@@ -173,8 +173,10 @@ impl Engine {
         let timeouts = Timeouts { round_trip: timeouts.round_trip * timeout_factor };
         let own_index = signer.as_ref().map(|(index, _)| *index);
         let epoch = network.get_config().epoch;
-        let earlier_engine =
-            predecessor.as_ref().filter(|engine| engine.scheme.get_epoch() == epoch);
+        // An engine without a signer has another journal, whose state must not carry over.
+        let earlier_engine = predecessor.as_ref().filter(|engine| {
+            engine.scheme.get_epoch() == epoch && engine.scheme.me().is_some() == signer.is_some()
+        });
         let finalize_bound = earlier_engine
             .map(|engine| engine.scheme.get_finalize_bound().clone())
             .unwrap_or_default();

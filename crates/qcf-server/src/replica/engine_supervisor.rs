@@ -36,6 +36,7 @@ pub struct EngineSupervisor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct EngineSettings {
     epoch: u64,
+    has_keys: bool,
     first_signable_view: Option<u64>,
     timeout_factor: u32,
 }
@@ -136,6 +137,7 @@ impl EngineSupervisor {
         }
         let settings = EngineSettings {
             epoch: epoch.number,
+            has_keys: epoch.keys.is_some(),
             first_signable_view: first_signable_view
                 .filter(|_| epoch.index.is_some() && epoch.keys.is_some()),
             timeout_factor: self.timeout_scaler.get_factor(),

@@ -1,5 +1,5 @@
 //! The latest known epoch and this server's part in it. The value never changes; the next epoch
-//! replaces it.
+//! replaces it, and so does a later read of missing keys.
 
 use std::{collections::HashMap, sync::Arc};
 

@@ -104,6 +104,10 @@ impl SigningFence {
         self.responses.clear();
     }
 
+    pub fn clear_responses(&mut self) {
+        self.responses.clear();
+    }
+
     /// The epoch that was just entered provably began after this run did.
     pub fn lift_for_new_epoch(&mut self) {
         self.lift_fence(0);

@@ -53,7 +53,7 @@ impl KeySource for KeyDirectory {
         match Self::load_roster_keys(self, roster) {
             // The server must keep following to reach the roster that repairs its share.
             Err(error @ qcf_ceremony::Error::InvalidFile { .. }) => {
-                tracing::error!(%error, "the roster keys are damaged; unless a restart can read them, a reshare replaces them");
+                tracing::error!(%error, "the roster keys are damaged; unless a later read succeeds, a reshare replaces them");
                 Ok(None)
             }
             result => Ok(result?),

@@ -31,6 +31,7 @@ mod handover;
 mod inbound;
 mod jobs;
 mod journal_probe;
+mod key_reload;
 mod key_source;
 mod membership;
 mod mempool;
@@ -101,6 +102,7 @@ use self::{
     handover::HandoverTracker,
     jobs::Checked,
     journal_probe::JournalProbe,
+    key_reload::KeyReload,
     membership::HandoverRefresh,
     mode::{Mode, ModeConditions},
     peers::Peers,
@@ -213,6 +215,7 @@ enum Completion {
     Transferred(Option<Box<Transferred>>),
     RepairAttempted { extent: ExtentId, is_repaired: bool },
     HandoverRefreshed(Box<HandoverRefresh>),
+    KeysReloaded(Box<KeyReload>),
 }
 
 enum Input {
@@ -342,6 +345,7 @@ impl<E: Runtime> Replica<E> {
         replica.update_peers();
         replica.update_unfinished_epoch()?;
         replica.erase_keys_if_removed();
+        replica.reload_keys_if_missing();
         let committer =
             Committer { disk: replica.disk.clone(), keys: replica.keys.clone(), tip: tip_sender };
         let task = replica
@@ -535,6 +539,7 @@ impl<E: Runtime> Replica<E> {
                 self.start_repairs();
             }
             Completion::HandoverRefreshed(result) => self.finish_handover_refresh(*result),
+            Completion::KeysReloaded(reload) => self.finish_key_reload(*reload),
         }
         Ok(())
     }
@@ -623,6 +628,7 @@ impl<E: Runtime> Replica<E> {
         self.epoch = epoch;
         self.update_peers();
         self.erase_keys_if_removed();
+        self.reload_keys_if_missing();
         self.update_unfinished_epoch()
     }
 

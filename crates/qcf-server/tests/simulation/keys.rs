@@ -13,6 +13,8 @@ pub struct KeyFiles {
     pub transitions: Vec<EpochTransition>,
     /// The keys of the roster versions below this one have been erased.
     pub first_version: u32,
+    /// Unreadable roster keys load as absent ones.
+    pub is_unreadable: bool,
     pub pending: Option<PendingHandover>,
     pub restore_mark: Option<RestoreMark>,
     pub loss_height: Option<LossHeight>,
@@ -39,7 +41,9 @@ impl SimulatedKeys {
 impl KeySource for SimulatedKeys {
     fn load_roster_keys(&self, roster: &Roster) -> anyhow::Result<Option<RosterKeys>> {
         let public_key = self.keys.signing_key.get_public_key();
-        let has_keys = roster.version >= self.files.lock().first_version
+        let files = self.files.lock();
+        let has_keys = !files.is_unreadable
+            && roster.version >= files.first_version
             && roster.members.iter().any(|member| member.signing_key == public_key);
         Ok(has_keys.then(|| self.keys.clone()))
     }
