@@ -6,6 +6,7 @@
 //! restore                                    exists if the directory was restored from a copy
 //! rosters/<roster version>-<ceremony id>/    one for each ceremony that the server joined
 //! votes/                                     the consensus vote journal
+//! votes/network-id                           the network of that journal
 //! ```
 
 use std::{
@@ -33,6 +34,7 @@ const NETWORK_FILE: &str = "network.toml";
 const RESTORE_FILE: &str = "restore";
 const ROSTER_DIRECTORY: &str = "rosters";
 const VOTE_DIRECTORY: &str = "votes";
+const VOTE_NETWORK_FILE: &str = "network-id";
 
 #[derive(Clone, Debug)]
 pub struct KeyDirectory {
@@ -83,7 +85,8 @@ impl KeyDirectory {
         load_signing_key(&self.path.join(IDENTITY_FILE))
     }
 
-    /// Fails if the saved network is not `network`, or if there are keys and none is of `network`.
+    /// Fails if the saved network or that of the vote journal is not `network`, or if there are keys
+    /// and none is of `network`.
     /// Keys are erased by their roster version alone, so this must precede any use of `network`.
     /// A damaged file shows nothing, and a founding that failed may have left keys of no network.
     pub fn check_network(&self, network: &Network) -> Result<(), Error> {
@@ -108,10 +111,20 @@ impl KeyDirectory {
         if !rosters.is_empty() && !rosters.iter().any(is_of_network) {
             return Err(create_error(ROSTER_DIRECTORY));
         }
-        match omit_damaged(self.load_network())? {
-            Some(saved) if saved.get_id() != network.get_id() => Err(create_error(NETWORK_FILE)),
+        if omit_damaged(self.load_network())?.is_some_and(|it| it.get_id() != network.get_id()) {
+            return Err(create_error(NETWORK_FILE));
+        }
+        let path = self.get_vote_directory().join(VOTE_NETWORK_FILE);
+        match omit_damaged(read_private::<Digest>(&path))? {
+            Some(id) if id != *network.get_id() => Err(create_error(VOTE_DIRECTORY)),
             _ => Ok(()),
         }
+    }
+
+    /// Records that the vote journal is of `network`, which has passed [`Self::check_network`]. The
+    /// engine would replay a journal of any network. The journal's directory must exist.
+    pub fn save_vote_network(&self, network: &Network) -> Result<(), Error> {
+        write_private(&self.get_vote_directory().join(VOTE_NETWORK_FILE), network.get_id())
     }
 
     /// Returns `None` if this server is not a member of `roster` or has lost its keys. A damaged

@@ -99,8 +99,10 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         };
         let mut replica =
             Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
-        if let Some(error) = full_disk_error {
-            replica.set_full_disk_error(error);
+        match full_disk_error {
+            Some(error) => replica.set_full_disk_error(error),
+            // After the data directory has accepted the network, and before the first engine starts.
+            None => keys.save_vote_network(&known_network)?,
         }
         tokio::spawn(daemon::keep_blocking_thread());
         client_runtime.spawn(daemon::keep_blocking_thread());

@@ -97,6 +97,13 @@ fn start_and_check_refuse_a_key_directory_of_another_network() {
     run_command("run").expect_error(1, expected);
     let checks = run_command("check").expect_json(1)["checks"].to_string();
     assert!(checks.contains(expected), "{checks}");
+
+    // A removed server has erased its share, and still has its vote journal.
+    fs::remove_dir_all(config.key_directory.join("rosters")).unwrap();
+    let expected = "votes belongs to another network than network_file";
+    run_command("run").expect_error(1, expected);
+    let checks = run_command("check").expect_json(1)["checks"].to_string();
+    assert!(checks.contains(expected), "{checks}");
 }
 
 /// This is the state between the erasure of the old keys and the write of the change.
