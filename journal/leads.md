@@ -49,7 +49,7 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | A watch's wait for the profile's lock can change which poll is skipped on a slow link | store-2, in part still open |
 | The lock change of source-2 has no test | It has one now, which fails with the earlier watch.rs |
 | Another layout of the page queue helps known-2 | No, by reasoning: the disk and the decryption time are the same |
-| A process that is stopped in a commit for over 5 s, or any commit outside Linux and Android, writes over a wipe's zeros | True by the code; not run. Recorded as phone-5's cost |
+| A process that is stopped in a commit for over 5 s, or any commit outside Linux and Android, writes over a wipe's zeros | phone-5, which lists what remains |
 | IMAP: one `LIST` line with extended data | imap-1 |
 | IMAP: "Too many simultaneous connections" and `NO [INUSE]` | imap-2 |
 | IMAP: a `PREAUTH` greeting | imap-2: the error now names it. Such a server still cannot be used if it refuses a login |
@@ -64,13 +64,24 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | In an outage, a fetch at 32 kbit/s takes minutes | link-1. It always ended stale, after up to 319 s |
 | One stale fetch beside a send at 32 kbit/s | No bug. With 40 servers, 43 of 48 such fetches were stale; all 48 got every reply, and all sends were saved. In the outputs read, the one unchecked mailbox was that of the new send, as reading.md says |
 | user-3 and user-4 with 40 servers | Both pass: 12 of 12 replies in 101 and 119 s, sends accepted in 8 and 11 s, and the first sync collects 8 of 8 receipts. Not tried at 64 and 128 kbit/s |
-| Paused relays stretch a stale fetch to 15 s | network-9 fixed most of it. Eight fetches each took 12.1 s with no relay paused, 12.1 to 12.7 s with one of three, and 12.2 to 13.4 s with two. That fits the delays of 0.4 and 0.8 s before the next dial, which count as link time. So U2's 12 s is exceeded by up to 1.4 s. Unchanged |
+| Paused relays stretch a stale fetch to 15 s | network-9 and dial-1 |
 | One of 3,578 sends was refused for want of a fresh checkpoint | Not reproduced: 3,539 of 3,539 `qcf send --no-wait` were accepted while two of 7 servers and one relay were paused and another relay was cut from the servers, in turns of 3 to 25 s, at a host load near 100. The lead came from the load generator's shared connections, which were not run again |
 | `Client.open` with a key accepts an unencrypted profile | key-1 |
 | The output of `qcf codename` is refused as `--codename-file` | By the code, the advice counts as words, and the error gives their number. Unchanged |
 | "JNA: could not detach thread" | 150 rounds of calls and cancellations on each Kotlin dispatcher (JNA 5.13, OpenJDK 17), and the random stress of fetches and key changes. No bug of the library. 0 lines on the default and a single-thread dispatcher, 432 on `Dispatchers.Unconfined`. The JVM's thread count stayed at 13, and no listing or key was wrong. Likely cause, not confirmed in JNA: the coroutine resumes inside the wake callback, so its next callback is nested. docs/bindings.md advises another dispatcher |
 | The undo of a cancelled change of key under a held lock | Another process held the write lock during the undo. The same bug as binding-1, and fixed with it |
 | The undo under an I/O error | A directory in place of SQLite's journal; no real EIO. Reported by the next call, and repeated. Tested in `test_bindings.py` |
+| Base64 bodies in a UTF-16 file give no code | letter-1 |
+| The rule on ticket numbers knows four English nouns, and no bare `#123` | A limit of the design: charset-2 |
+| A false first email whose DNS lookup hangs | letter-2 |
+| A replayed mail costs CPU time on the client threads | letter-3 |
+| A lone surrogate in a Kotlin note | Repeated. UniFFI's generated code throws before the library runs, and Python raises `UnicodeEncodeError`; no draft was stored. Unchanged, and now in docs/bindings.md |
+| A fetch listener that throws at its last progress | No bug. A throw at each progress of `fetch` and `sync`, the last included, ended the call with `Internal`, and the next fetch listed all 41 messages. A repeated fetch never reports `decrypted_count == total_count`, since it downloads up to 31 old records; the bindings now say so |
+| A cancelled change of key ends a second client's watch | Repeated with 2 s between the change and its undo. The error is true at that time, as after a kept change. The same client then fetched, and all 41 messages were listed once. Unchanged, and now in docs/bindings.md |
+| "unable to open database file" beside a wipe | handle-1 |
+| A slow reader with every note and `is_complete` false | No bug. 2 of 36 watches with syncs of 700 ms were killed with 1 and 135 untried records, which the inbox named. Each next fetch was complete. The original run was not traced |
+| A failed undo on a real full disk | No bug. A tmpfs was filled between the change and its undo, 90 times. The 40 failed undos were reported, the new key opened an intact profile, and the undo succeeded once there was space |
+| The page's wipe skips its second question at a read error; `AUTH LOGIN` with an unusual prompt | wipe-1; smtp-1 |
 
 ## Servers
 
@@ -96,6 +107,16 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | After a catch-up, a server logs final views as lost | Not reproduced: 24 kills while the engine pruned after a jump, 12 of them with the `synced-sizes` from before. A newer file always existed. No real power loss |
 | f servers dead and one more on 200 kbit/s stall the network | True in 5 of 5 runs with 4 servers, 3 relays and 4 mixes; not fixed. Without any client such a server sends 190 to 260 kbit/s, most of it to relays, so the link is a fault beyond f. Blocks then come in bursts, with pauses of a minute and more. With only its peer traffic at 200 kbit/s (it uses 33 to 45) the network kept its full pace, and with everything at 500 kbit/s all 40 commands succeeded. Progress would take a priority of votes over responses to relays, which is a feature. docs/capacity.md now gives the limit |
 | Other channels that could mask a storage error as in ops-4 | Only read: the block writer ignores a closed channel |
+| A start on a full copy-on-write disk marks replayed blocks as saved | No bug. The mark only keeps the committer from appending a block again. Every vote appends and syncs its block, which such a log refuses. A server whose vote was needed was killed 5 times with an unsynced tail, and started 15 times with ENOSPC injected for the block log: no block was committed, and no note was lost. Not run on btrfs |
+| SIGTERM with a stalled sync of the vote journal | True, also for the block log, and as operations.md says: the process keeps its lock until the write ends. Meanwhile it showed `recovering`, 8 of 8 sends and fetches succeeded, and a second process was refused. It exited with 0 within 0.1 s of the stall's end |
+| A new server that reaches only f peers | From its start, it was not ready. Cut off later, or with f + 1 peers, it was: journal-1 |
+| A restored key directory from before a reshare | No bug in the server, with or without the mark and the data directory. It erased the old share, followed without voting, and after a reshare gave a share that a registration needed. operations.md told the operator to wait for `active` before that reshare, and is corrected |
+| Recovery from a clock of 1970 | No bug. One, two or all of 4 servers started in 1970, and one or all stepped to it. They were active with new blocks within 1.2 s of the correction, and no note was lost. A clock before 1970, which only libfaketime gave, ends the process with a panic; it recovered at a restart |
+| The timeout factor stays at 2 at 8 times `round_trip_ms` | True, and the slow pace did not repeat. With f of 4 or 7 servers down and round trips of 600 to 880 ms, a block took 1 to 1.2 s on average. The step itself cost one gap of 7 to 13 s, in which 2 of 5 runs had a refused send. At 1,000 ms the factor became 4. No packet loss was emulated |
+| Attestation retries in a stall | journal-2 |
+| The alert rules' `for:` timers in a crash loop | journal-3 |
+| A repeated submit of a handover | No bug: six at once, and again with the departed or the new server stopped, with later network files and after later reshares, all reported epoch 1. A rival reshare was reported as superseded. Without a quorum and with the first network file it exits with 1, as documented |
+| With periods of 10 s, 81 receipts matched no log | A gap in the checker's samples. In a new run, samples every 5 s missed 528 of 3,090 receipts, and samples every 0.5 s found all on all four servers. The first history was not kept |
 
 ## Mixes, relays and tools
 
@@ -118,28 +139,24 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | `change submit` of an applied change exits with 2 | Repeated. Fixed: tool-2 |
 | A link between two mixes, or from an exit to the gateways, passes only small calls | chain-1 |
 | A failed resolver at an exit; an exit that reaches f gateways or fewer | chain-1. Not run on real processes: one test fails every new connection to the gateways, and another checks the boundary |
+| A relay logs "overloaded" without a refusal | Repeated once in chain-2's control, at a host load of 129: all three relays limited for 4 to 8 s, all 3,438 sends were saved, and no fetch took over 1 s. No bug: limiting starts after 0.2 s above the target, and refusals only after 0.5 s and at the limit. What delayed the probes was not traced |
+| Sends that start just before a relay's overload take 70 s | No bug. The load generator waits for a receipt without a timeout, and its collection is refused while the overload lasts: a median of 41 s with an overload of 30 s. Three `qcf send` of that time ended `unknown` after 24 to 27 s |
+| Two uploading connections overload a link under 41 kbit/s | pacer-1 |
+| An exit with a stalled disk confirms an existing key | True by the code, for 10 s after a request has needed the disk. Senders who reserve meanwhile may end `unknown`, as docs/mixes.md says. Not run |
 
 ## Not tried
 
 All are from reading, or were seen once.
 
-- A lone surrogate in a Kotlin note raises `MalformedInputException`, and not `InvalidInput`.
-- A fetch listener that throws at its last progress did not end the call. That progress may never have been reported.
-- Attestation retries multiply peer messages by 4 to 5 in a stall. With 40 servers and full read load they may keep that lane full.
-- At 8 times `round_trip_ms`, the timeout factor stayed at 2, with one block in 5 to 10 s.
-- With 40 servers, `is_clock_wrong` lasts 11 to 12 s after all clocks step together. Recovery from a clock of 1970 was not run.
-- One of 6,049 sends was refused as two relays and a mix failed at once, at a host load over 55.
-- The alert rules' `for:` timers may reset at each failed scrape of a crash loop.
-- A new server that reaches only f peers, and a restored key directory from before a reshare.
-- A start on a full copy-on-write disk marks replayed blocks as saved although their tail is not synced. A vote for one would have to precede the first `DiskFull`.
-- SIGTERM did not end a server within 6 s while a sync of its vote journal was stalled.
-- A cancelled change of key ended a second client's watch with "another process changed the passphrase".
-- A relay logs "overloaded" in the control of chain-2, without a refusal.
-- Base64 bodies in a UTF-16 file give no code. A command that raced a wipe once said "unable to open database file".
-- The rule on ticket numbers knows four English nouns, and no bare `#123`.
-- A false first email whose DNS lookup hangs; a repeated submit of a handover.
-- Two mixes at 256 kbit/s under 5 sends a second gave 565 saved, 380 refused and 52 unknown sends, and lost no batch. Sends that start just before a relay's overload take about 70 s.
-- A replayed mail with a valid signature can cost 250 ms of CPU on the client threads, at a host load of 187. Clients' latency meanwhile was not measured.
-- Each uploading connection sends at least 2,560 bytes a second, so two of them, as after a stalled circuit, overload a link under 41 kbit/s.
-- A lying intake's false attestation at 32 kbit/s: after the first refusal, each further attestation still replaces the upload.
-- One slow reader ended with every note but with `is_complete` false. A failed undo of a change of key on a real full disk.
+- With 40 servers, `is_clock_wrong` lasts 11 to 12 s after all clocks step together.
+- One of 6,049 sends was refused as two relays and a mix failed at once, and one with a stalled mix and three impaired relays. The host's load was over 55.
+- Two mixes at 256 kbit/s under 5 sends a second gave 565 saved, 380 refused and 52 unknown sends, and lost no batch. With 40 servers an exit on such a link may be wrongly `blocked`.
+- With relays at 1 Mbit/s under 50 sends and 50 fetches a second, 18 of 20 `qcf send` were refused while reads continued. M14 allows that.
+- The network stalled in one of 28 runs in which all old servers died just after a handover to a larger roster. That is beyond the old roster's fault limit.
+- `export-network` beside a 0.2.0 server once wrote the previous epoch.
+- `qcf server check` passes a share that the server could not erase, because of another owner or a read-only mount.
+- A registration whose twin finishes before they have shared the codes waits for codes until its timeout.
+- A proof of 200 kB with 40 servers at 32 kbit/s was not run to its end, nor one with 13 lying intakes.
+- `ada@paper.com.Thanks` gets no hint.
+- Beside two watches on a disk with syncs of 800 ms, one command took 95 s.
+- At a host load of 250, `relay_gets_no_more_than_f_plus_1_draws_to_steer_an_operation` once saw a third draw. By the code, that follows if the honest relay takes over 3 s to connect.
