@@ -67,8 +67,16 @@ impl Client {
         proxy_address: Option<String>,
         round_trip: Option<Duration>,
     ) -> Result<Self, Error> {
-        let proxy_address = proxy_address.or(profile.get_proxy_address()?);
-        Self::new(Core::with_standard_transport(network, proxy_address, round_trip), profile)
+        if proxy_address.is_some() {
+            return Self::new(
+                Core::with_standard_transport(network, proxy_address, round_trip),
+                profile,
+            );
+        }
+        // Storing the profile's own proxy again would undo a concurrent change.
+        let core = Core::with_standard_transport(network, profile.get_proxy_address()?, round_trip);
+        profile.read(|transaction| transaction.load_transitions(&core))?;
+        Ok(Self::from_parts(core, profile))
     }
 
     /// Uses the transport and timing of `core`, whose proxy becomes the profile's. Fails if
@@ -79,14 +87,18 @@ impl Client {
             Some(address) => profile.set_proxy_address(Some(address))?,
             None => profile.check_proxy(&core)?,
         }
-        Ok(Self {
+        Ok(Self::from_parts(core, profile))
+    }
+
+    fn from_parts(core: Core, profile: Profile) -> Self {
+        Self {
             // No other process can change a temporary profile, and `core` may follow a stored one.
             core: if profile.is_temporary() { core } else { profile.guard_connections(core) },
             profile,
             reporting: Reporting::OnReturn,
             thread_count: 0,
             decryptor: Arc::default(),
-        })
+        }
     }
 
     /// Leaves new messages out of this client's reports and events, so that another client still

@@ -216,7 +216,9 @@ impl ClientArguments {
             return Client::new(self.create_core_with(false)?, profile).map_err(convert_error);
         }
         let (network, profile) = self.profile.open_network_and_profile()?;
-        let proxy_address = self.select_proxy(Some(&profile))?;
+        self.select_proxy(Some(&profile))?;
+        // The client stores the proxy that it is given, so it gets only one that the user has named.
+        let proxy_address = self.proxy.socks5.clone();
         let client =
             Client::open_with_transport(network, profile, proxy_address, self.get_round_trip())
                 .map_err(convert_error)?;

@@ -143,3 +143,26 @@ fn no_path_uses_a_proxy_that_the_profile_has_replaced() {
         new_client.get_core().start_operation().get_fresh_checkpoint().await.unwrap();
     });
 }
+
+#[test]
+fn client_that_names_no_proxy_undoes_no_concurrent_change() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let network = Network::parse(&std::fs::read_to_string(&source.network_file).unwrap()).unwrap();
+    let [profile, other] = [(); 2].map(|()| Profile::open(&source.profile, None).unwrap());
+    std::thread::scope(|scope| {
+        let changes = scope.spawn(|| {
+            for index in 0..300 {
+                let address = (index % 3 > 0).then(|| format!("127.0.0.1:{index}"));
+                profile.set_proxy_address(address.as_deref()).unwrap();
+                std::thread::sleep(Duration::from_millis(10));
+                assert_eq!(profile.get_proxy_address().unwrap(), address, "the change was undone");
+            }
+        });
+        while !changes.is_finished() {
+            Client::open(network.clone(), other.clone()).unwrap();
+            // Lets the other thread take the database's lock.
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    });
+}
