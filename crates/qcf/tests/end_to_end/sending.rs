@@ -34,9 +34,9 @@ struct DenyingEntry {
 }
 
 /// A cluster whose only mix is a [`DenyingEntry`].
-struct DenyingCluster {
+pub struct DenyingCluster {
     _runtime: Runtime,
-    cluster: TestCluster,
+    pub cluster: TestCluster,
     denial_count: Arc<AtomicUsize>,
 }
 
@@ -55,7 +55,7 @@ impl Handler for DenyingEntry {
 }
 
 impl DenyingCluster {
-    fn launch() -> Self {
+    pub fn launch() -> Self {
         let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
         cluster.start_all();
         cluster.list_mixes()[0].stop().unwrap();
@@ -75,7 +75,7 @@ impl DenyingCluster {
     }
 
     /// Returns the id of a request that has arrived, and that is unknown to its sender.
-    fn send_without_receipt(&self, source: &TestClient, note: &str) -> String {
+    pub fn send_without_receipt(&self, source: &TestClient, note: &str) -> String {
         self.denial_count.store(1, SeqCst);
         let sent = source.run(&["send", REPORTER, "--note", note]).expect_json(4);
         sent["id"].as_str().unwrap().to_owned()

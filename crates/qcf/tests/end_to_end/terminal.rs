@@ -12,7 +12,10 @@ use rustix::{
     termios::{LocalModes, Winsize, tcgetattr, tcsetwinsize},
 };
 
-use crate::harness::{QcfCommand, TestCluster, wait_until};
+use crate::{
+    harness::{QcfCommand, TestCluster, wait_until},
+    sending::DenyingCluster,
+};
 
 const REPORTER: &str = "ada@news.example";
 /// Runs the command, and then shows the first line that a shell would read after it.
@@ -234,4 +237,53 @@ fn send_that_waits_for_input_overwrites_no_text_of_another_editor() {
         assert_eq!(notes, ["saved text", "typed text"][..1 + usize::from(is_edit)]);
         assert!(profile.list_outbox().unwrap().is_empty());
     }
+}
+
+#[test]
+fn repeated_send_that_asks_restores_no_draft_that_was_deleted_edited_or_sent() {
+    use qcf_client::Draft;
+    let cluster = TestCluster::launch(4);
+    let cases = ["delete", "edit", "send"].into_iter().flat_map(|it| [(it, "n\n"), (it, "y\n")]);
+    for (index, (action, answer)) in cases.enumerate() {
+        let source = cluster.create_client(&format!("source-{index}"));
+        let profile = source.open_client().get_profile().clone();
+        let start_send = || {
+            let command = source.build_command(&["send", "ada@gmial.com", "--note", "first text"]);
+            let terminal = Terminal::spawn(command, 80);
+            terminal.wait_for_text("[y/N]");
+            terminal
+        };
+        let run_command = |arguments: &[&str]| drop(source.run(arguments).expect_json(0));
+        let mut terminal = start_send();
+        terminal.input.write_all(b"n\n").unwrap();
+        terminal.expect_exit(2);
+
+        let mut terminal = start_send();
+        let draft = profile.list_drafts().unwrap().remove(0);
+        let id = draft.id.to_string();
+        match action {
+            "delete" => run_command(&["delete", &id]),
+            "send" => run_command(&["send", REPORTER, "--draft", &id, "--note", "sent text"]),
+            _ => drop(profile.save_draft(&Draft { note: "saved text".into(), ..draft }).unwrap()),
+        };
+        terminal.input.write_all(answer.as_bytes()).unwrap();
+        terminal.expect_exit(2);
+        let notes = Vec::from_iter(profile.list_drafts().unwrap().into_iter().map(|it| it.note));
+        assert_eq!(notes, ["saved text"][..usize::from(action == "edit")], "{action} {answer}");
+        assert_eq!(profile.list_outbox().unwrap().len(), usize::from(action == "send"));
+    }
+}
+
+#[test]
+fn resend_that_asks_sends_no_entry_that_was_deleted() {
+    let denying = DenyingCluster::launch();
+    let source = denying.cluster.create_client("source");
+    let id = denying.send_without_receipt(&source, "tip");
+    let mut terminal = Terminal::spawn(source.build_command(&["send", "--draft", &id]), 80);
+    terminal.wait_for_text("[y/N]");
+    source.run(&["delete", &id]).expect_json(0);
+    terminal.input.write_all(b"y\n").unwrap();
+    terminal.expect_exit(2);
+    let profile = source.open_client().get_profile().clone();
+    assert!(profile.list_drafts().unwrap().is_empty() && profile.list_outbox().unwrap().is_empty());
 }

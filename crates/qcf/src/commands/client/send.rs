@@ -106,11 +106,28 @@ struct DraftEdit {
     draft: Draft,
     /// The version of `draft` that the command has last read or stored. It overwrites no other.
     base: Option<Draft>,
+    /// Whether the profile has had the text under another id. Its removal is then an editor's choice.
+    is_copied: bool,
 }
 
 impl From<Draft> for DraftEdit {
     fn from(draft: Draft) -> Self {
-        Self { draft, base: None }
+        Self { draft, base: None, is_copied: false }
+    }
+}
+
+impl DraftEdit {
+    /// Keeps the text. A draft that has no status takes the id of a stored copy, as after a repeated
+    /// command, so that a deletion, edit or send of that copy stops this command.
+    fn store_in(&mut self, profile: &Profile) -> Result<(), ProfileError> {
+        let Some(id) = keep_draft(profile, self)? else { return Ok(()) };
+        if id == self.draft.id || profile.get_draft_status(&self.draft.id)?.is_none() {
+            self.draft.id = id;
+            self.base = Some(self.draft.clone());
+        } else {
+            self.is_copied = true;
+        }
+        Ok(())
     }
 }
 
@@ -127,11 +144,15 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             let offer =
                 unknown_id.or(copy_id).map(|id| describe_resend(&format_search_command(&id)));
             offer.map_or(Ok(()), |offer| common.confirm_doubts(&offer))?;
+            if let Some(id) = unknown_id {
+                // `draft` is not stored, so its send would not notice a deletion of the entry.
+                find_draft(profile, &id.to_string())?;
+            }
             arguments.change_recipient(&mut draft.recipient)?;
             if arguments.edit || common.note.is_some() {
                 draft = Draft { id: draft.id, ..common.create_draft(draft.recipient)? };
             }
-            Ok(DraftEdit { draft, base })
+            Ok(DraftEdit { base, ..draft.into() })
         });
     }
     let text = read_address_text(arguments.address.as_deref())?;
@@ -218,9 +239,12 @@ fn keep_draft(profile: &Profile, edit: &DraftEdit) -> Result<Option<Digest>, Pro
     if let Some(copy) = profile.list_drafts()?.into_iter().find(is_copy) {
         return Ok(Some(copy.id));
     }
+    if edit.is_copied {
+        return Ok(None);
+    }
     match profile.save_draft_if(draft, |stored| Some(stored) == base)? {
         DraftStatus::Unsent(stored) if stored == *draft => Ok(Some(draft.id)),
-        DraftStatus::Unsent(_) if base == Some(draft) => Ok(None),
+        _ if base == Some(draft) => Ok(None),
         DraftStatus::Deleted => Ok(None),
         DraftStatus::Sent { record_id }
             if profile.get_sent_draft(&record_id)?.as_ref().is_some_and(is_copy) =>
@@ -305,9 +329,7 @@ impl CommonArguments {
             return Ok(());
         }
         // The user may answer with Ctrl-C.
-        if keep_draft(client.get_profile(), edit).map_err(convert_error)? == Some(draft.id) {
-            edit.base = Some(draft.clone());
-        }
+        edit.store_in(client.get_profile()).map_err(convert_error)?;
         self.confirm_doubts(&texts.join(" "))
     }
 
@@ -534,7 +556,7 @@ mod tests {
         let edited = Draft { id: draft.id, ..Draft::new(recipient, "edited") };
         for (current, expected) in [(draft.clone(), vec![]), (edited.clone(), vec![edited])] {
             let error = convert_error(InputError::DraftAlreadySent { record_id: draft.id });
-            let edit = DraftEdit { draft: current, base: Some(draft.clone()) };
+            let edit = DraftEdit { base: Some(draft.clone()), ..current.into() };
             keep_draft_after(error, &profile, &edit);
             assert!(profile.list_drafts().unwrap() == expected);
         }
