@@ -36,9 +36,9 @@ pub fn read_codes(mut reader: impl BufRead) -> io::Result<BTreeSet<Code>> {
     while (&mut reader).take(MAX_MESSAGE_BYTES as u64).read_until(b'\n', &mut chunk)? > 0 {
         convert_cr_line_endings(&mut chunk);
         for line in chunk.split_inclusive(|&byte| byte == b'\n') {
-            let is_separator = remove_byte_order_mark(line).starts_with(b"From ");
-            if !line.trim_ascii().is_empty() && *is_mbox.get_or_insert(is_separator) && is_separator
-            {
+            let is_separator = iterate_text_bytes(line).take(5).eq(*b"From ");
+            let is_blank = iterate_text_bytes(line).all(|byte| byte.is_ascii_whitespace());
+            if !is_blank && *is_mbox.get_or_insert(is_separator) && is_separator {
                 codes.extend(extract_codes_from_message(&message));
                 message.clear();
                 // Pasted text may begin with the same word.
@@ -111,6 +111,15 @@ fn scan_bytes(bytes: &[u8], depth: usize, codes: &mut BTreeSet<Code>) {
 fn convert_cr_line_endings(chunk: &mut [u8]) {
     let text_bytes = chunk.iter_mut().rev().skip_while(|byte| b"\r\n\0".contains(byte));
     text_bytes.filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
+}
+
+/// Omits a byte order mark and the zero bytes, so that an ASCII `line` is the same in UTF-8 and UTF-16.
+fn iterate_text_bytes(line: &[u8]) -> impl Iterator<Item = u8> {
+    let line = match line {
+        [0xff, 0xfe, rest @ ..] | [0xfe, 0xff, rest @ ..] => rest,
+        _ => remove_byte_order_mark(line),
+    };
+    line.iter().copied().filter(|byte| *byte != 0)
 }
 
 fn remove_byte_order_mark(bytes: &[u8]) -> &[u8] {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs};
 
 use data_encoding::{BASE64, BASE64_MIME};
-use qcf_mail::read::{MaildirReader, read_codes};
+use qcf_mail::read::{MAX_MESSAGE_BYTES, MaildirReader, read_codes};
 
 use crate::support::{build_challenge, build_code};
 
@@ -56,6 +56,20 @@ fn encoded_codes_are_found_in_a_utf16_file() {
             let file =
                 Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(encode_unit));
             assert_eq!(read_codes(&file[..]).unwrap(), [build_code(0)].into(), "{text}");
+        }
+    }
+}
+
+#[test]
+fn utf16_mbox_is_read_beyond_the_size_limit_of_a_message() {
+    let older_mail = format!("From qcf\n\n{}", "no code, only text\n".repeat(1000));
+    let older_mails = older_mail.repeat(MAX_MESSAGE_BYTES / 2 / older_mail.len() + 1);
+    let mbox = format!("{older_mails}From qcf\n{}", build_encoded_mail(0).replace('\r', ""));
+    for (prefix, line_ending) in [("\u{feff}", "\n"), ("\u{feff}\n", "\r\n"), ("", "\r")] {
+        let text = format!("{prefix}{mbox}").replace('\n', line_ending);
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            let file = Vec::from_iter(text.encode_utf16().flat_map(encode_unit));
+            assert_eq!(read_codes(&file[..]).unwrap(), [build_code(0)].into(), "{line_ending:?}");
         }
     }
 }
