@@ -21,10 +21,18 @@ use super::Failure;
 pub(super) struct EmailVerifier {
     create_verifier: Box<dyn Fn() -> Option<Verifier> + Send + Sync>,
     identity_key: ed25519::SigningKey,
-    /// Created on first use: a network that lists no DKIM domain needs no resolver.
-    verifier: Mutex<Option<Arc<Verifier>>>,
+    /// One for each [`Lane`], created on first use: a network that lists no DKIM domain needs no resolver.
+    verifiers: [Mutex<Option<Arc<Verifier>>>; 2],
     /// Verifications wait for DNS, so they have their own limit and cannot hold up other steps.
     slots: Semaphore,
+}
+
+/// The thread of a verification. A resolver's tasks run on the thread of its first lookup, so a shared
+/// one would make a client's request wait behind the intake's mail.
+#[derive(Clone, Copy)]
+enum Lane {
+    Gateway,
+    Intake,
 }
 
 impl EmailVerifier {
@@ -40,7 +48,7 @@ impl EmailVerifier {
         Self {
             create_verifier: Box::new(create_verifier),
             identity_key,
-            verifier: Mutex::default(),
+            verifiers: Default::default(),
             slots: Semaphore::new(max_verification_count),
         }
     }
@@ -56,10 +64,11 @@ impl EmailVerifier {
         let (attestations, message) = split_attestations(message);
         // An honest intake passes on only the signature that it has verified. The lookups of several
         // would outlast the client's call, and the client would count this server as silent.
-        let result = timeout(LOOKUP_TIMEOUT, self.verify_message(message, network)).await;
+        let result =
+            timeout(LOOKUP_TIMEOUT, self.verify_message(Lane::Gateway, message, network)).await;
         let result = result
             .map_err(|_| ProofError::DnsFailure)
-            .inspect_err(|error| self.handle_failure(*error));
+            .inspect_err(|error| self.handle_failure(Lane::Gateway, *error));
         let proof = result.flatten().map_err(Refusal::Email)?;
         if proof.digest != claim.compute_digest(network).0 {
             return Err(Refusal::Email(ProofError::OtherRegistration).into());
@@ -76,12 +85,12 @@ impl EmailVerifier {
         mail: &Mail,
         network: &Network,
     ) -> Result<VerifiedProof, ProofError> {
-        let mut proof = self.verify_message(&mail.message, network).await?;
+        let mut proof = self.verify_message(Lane::Intake, &mail.message, network).await?;
         if proof.needs_attestation {
             proof.check_attestability(network)?;
-            let (verifier, sender) = (self.get_verifier()?, mail.sender.as_ref());
+            let (verifier, sender) = (self.get_verifier(Lane::Intake)?, mail.sender.as_ref());
             let result = verifier.check_delivery(&proof.address, sender, mail.peer_ip).await;
-            result.inspect_err(|error| self.handle_failure(*error))?;
+            result.inspect_err(|error| self.handle_failure(Lane::Intake, *error))?;
             let attestation = Attestation::sign(&self.identity_key, &proof.address, &proof.digest);
             proof.message = prepend_attestations(&[attestation], &proof.message);
         }
@@ -91,37 +100,102 @@ impl EmailVerifier {
     /// Verifies `message` under the latest parameters of `network`.
     async fn verify_message(
         &self,
+        lane: Lane,
         message: &[u8],
         network: &Network,
     ) -> Result<VerifiedProof, ProofError> {
         let parameters = &network.get_config().parameters;
         let domains: Vec<_> = parameters.dkim_domains.iter().collect();
         let intakes: Vec<_> = parameters.intake_addresses.iter().map(Address::as_str).collect();
-        let result = self.get_verifier()?.verify(message, &domains, &intakes).await;
-        result.inspect_err(|error| self.handle_failure(*error))
+        let result = self.get_verifier(lane)?.verify(message, &domains, &intakes).await;
+        result.inspect_err(|error| self.handle_failure(lane, *error))
     }
 
-    fn get_verifier(&self) -> Result<Arc<Verifier>, ProofError> {
-        let mut verifier = self.verifier.lock();
+    fn get_verifier(&self, lane: Lane) -> Result<Arc<Verifier>, ProofError> {
+        let mut verifier = self.verifiers[lane as usize].lock();
         if verifier.is_none() {
             *verifier = (self.create_verifier)().map(Arc::new);
         }
         verifier.clone().ok_or(ProofError::DnsFailure)
     }
 
-    /// After a failed lookup, the next proof gets a new resolver, which reads `resolv.conf` again.
-    fn handle_failure(&self, error: ProofError) {
+    /// After a failed lookup, the next proof of `lane` gets a new resolver, which reads `resolv.conf` again.
+    fn handle_failure(&self, lane: Lane, error: ProofError) {
         if error == ProofError::DnsFailure {
-            *self.verifier.lock() = None;
+            *self.verifiers[lane as usize].lock() = None;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::{
+        sync::atomic::{AtomicUsize, Ordering::Relaxed},
+        time::SystemTime,
+    };
+
+    use qcf_mail::proof::ProofText;
+    use qcf_protocol::{Parameters, Schedule, testing::TestNetwork};
+    use tokio::{net::UdpSocket, runtime::Builder};
 
     use super::*;
+
+    /// Answers each DNS query with NXDOMAIN.
+    async fn serve_empty_zone(socket: UdpSocket) {
+        let mut packet = [0; 1500];
+        while let Ok((size, peer)) = socket.recv_from(&mut packet).await {
+            packet[2..4].copy_from_slice(&[0x81, 0x83]);
+            socket.send_to(&packet[..size], peer).await.unwrap();
+        }
+    }
+
+    #[test]
+    fn lookup_for_a_claim_does_not_need_the_runtime_of_the_intake() {
+        let [dns_runtime, intake_runtime, claim_runtime] = [
+            Builder::new_multi_thread(),
+            Builder::new_current_thread(),
+            Builder::new_current_thread(),
+        ]
+        .map(|mut builder| builder.worker_threads(1).enable_all().build().unwrap());
+        let socket = dns_runtime.block_on(UdpSocket::bind("127.0.0.1:0")).unwrap();
+        let settings = ResolverSettings { name_servers: vec![socket.local_addr().unwrap()] };
+        dns_runtime.spawn(serve_empty_zone(socket));
+        let address = Address::parse("ada@news.example").unwrap();
+        let create_intake = |index| Address::parse(&format!("register@server-{index}.example"));
+        let parameters = Parameters {
+            dkim_domains: ["news.example".to_owned()].into(),
+            intake_addresses: (0..3).map(|index| create_intake(index).unwrap()).collect(),
+            ..Parameters::new(2)
+        };
+        let (text, intakes) = (ProofText { digest: [7; 32] }, parameters.intake_addresses.clone());
+        let build_message = |selector: &str| {
+            let signature = format!(
+                "DKIM-Signature: v=1; a=rsa-sha256; d=news.example; s={selector};\r\n \
+                 h=from:to:subject:date; bh=AAAA; b=AAAA\r\n"
+            );
+            [signature.into_bytes(), text.build_message(&address, &intakes, SystemTime::now())]
+                .concat()
+        };
+        let schedule =
+            Schedule { start_ms: 0, period_ms: qcf_protocol::constants::DEFAULT_PERIOD_MS };
+        let network = TestNetwork::with_parameters(4, parameters, schedule, 1).network;
+        let key = ed25519::SigningKey::from_bytes(&[1; 32]);
+        let claim = Claim { address: address.clone(), device_key: key.get_public_key(), time_s: 0 };
+        let verifier = EmailVerifier::new(settings, key, 1);
+        let mail = Mail {
+            peer_ip: [127, 0, 0, 1].into(),
+            sender: None,
+            recipients: intakes.clone(),
+            message: build_message("first"),
+        };
+        let result = intake_runtime.block_on(verifier.verify_mail(&mail, &network));
+        assert_eq!(result.err(), Some(ProofError::MissingKey));
+
+        // Nothing polls the tasks of `intake_runtime` now, as behind a long queue of mail.
+        let message = build_message("second");
+        let result = claim_runtime.block_on(verifier.check_claim(&claim, &message, &network));
+        assert!(matches!(result, Err(Failure::Refused(Refusal::Email(ProofError::MissingKey)))));
+    }
 
     #[tokio::test]
     async fn resolver_is_created_again_after_each_failure_and_only_then() {
@@ -132,11 +206,11 @@ mod tests {
         verifier.create_verifier = Box::new(move || {
             Verifier::new(&settings).ok().filter(|_| attempt_count.fetch_add(1, Relaxed) > 0)
         });
-        assert_eq!(verifier.get_verifier().err(), Some(ProofError::DnsFailure));
-        let first = verifier.get_verifier().unwrap();
-        verifier.handle_failure(ProofError::InvalidSignature);
-        assert!(Arc::ptr_eq(&first, &verifier.get_verifier().unwrap()));
-        verifier.handle_failure(ProofError::DnsFailure);
-        assert!(!Arc::ptr_eq(&first, &verifier.get_verifier().unwrap()));
+        assert_eq!(verifier.get_verifier(Lane::Gateway).err(), Some(ProofError::DnsFailure));
+        let first = verifier.get_verifier(Lane::Gateway).unwrap();
+        verifier.handle_failure(Lane::Gateway, ProofError::InvalidSignature);
+        assert!(Arc::ptr_eq(&first, &verifier.get_verifier(Lane::Gateway).unwrap()));
+        verifier.handle_failure(Lane::Gateway, ProofError::DnsFailure);
+        assert!(!Arc::ptr_eq(&first, &verifier.get_verifier(Lane::Gateway).unwrap()));
     }
 }
