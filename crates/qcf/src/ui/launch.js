@@ -14,7 +14,8 @@ async function verifyLaunch() {
 // The submit event that waits for its check. Only the latest click counts.
 let pendingSubmit;
 let isSubmitting = false;
-let hasPosted = false;
+// The submit event whose post has left. It may wait in `qcf ui`, but the page cannot recall it.
+let postedSubmit;
 const cancellationBanner = Object.assign(document.createElement("p"), {
   className: "banner caution",
   role: "status",
@@ -26,12 +27,14 @@ async function submitAfterCheck(event, check) {
   if (isSubmitting) return;
   event.preventDefault();
   cancellationBanner.remove();
+  if (event.submitter !== postedSubmit?.submitter) reportPostedSubmit();
   pendingSubmit = event;
   const isAllowed = await check();
   if (pendingSubmit !== event) return;
   pendingSubmit = undefined;
   if (!isAllowed) return document.querySelector("#stopped:not([hidden])")?.scrollIntoView();
-  isSubmitting = hasPosted = true;
+  isSubmitting = true;
+  postedSubmit = event;
   event.target.requestSubmit(event.submitter);
   isSubmitting = false;
 }
@@ -39,22 +42,35 @@ async function submitAfterCheck(event, check) {
 function cancelSubmit(cause) {
   if (!pendingSubmit) return;
   // After a double click, the post of the first click may be on its way.
-  if (!hasPosted) pendingSubmit.target.after(cancellationBanner);
-  cancellationBanner.textContent = `The button had no effect, because ${cause}. Press it again.`;
+  if (!postedSubmit) showBanner(pendingSubmit, `The button had no effect, because ${cause}. Press it again.`);
   pendingSubmit = undefined;
+}
+
+function reportPostedSubmit() {
+  const text = "The form has been posted already, as it was at the click. An edit or another button does not cancel that.";
+  if (postedSubmit) showBanner(postedSubmit, text);
+}
+
+function showBanner(submitEvent, text) {
+  cancellationBanner.textContent = text;
+  submitEvent.target.after(cancellationBanner);
 }
 
 document.addEventListener("input", (event) => {
   if (event.target.form === pendingSubmit?.target) cancelSubmit("you changed the form while it waited");
+  if (event.target.form === postedSubmit?.target) reportPostedSubmit();
 });
 // The browser may keep the page, and would resume the check when the user goes back.
 addEventListener("pagehide", () => cancelSubmit("you left the page while it waited"));
-addEventListener("pageshow", () => (hasPosted = false));
+addEventListener("pageshow", () => (postedSubmit = undefined));
 
 document.addEventListener("submit", (event) => {
   const form = event.target;
   const hasText = form.querySelector("textarea, [type=text], [type=password]");
   // The editor verifies the launch when it saves its draft.
   if (hasText && form.id !== "editor") submitAfterCheck(event, verifyLaunch);
-  else if (!hasText) cancelSubmit("you pressed another while it waited");
+  else if (!hasText) {
+    cancelSubmit("you pressed another while it waited");
+    reportPostedSubmit();
+  }
 });

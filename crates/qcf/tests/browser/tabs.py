@@ -369,6 +369,13 @@ def check_slow_save_posts_only_what_was_clicked(browser: Browser) -> None:
             assert ("note=edited" if event == "edit" else "note=clicked") in body
             assert ("is_save_only" in body) == (event == "other button"), event
             expect(page.get_by_text("Press it again")).to_be_hidden()
+            notice = page.get_by_text("posted already")
+            expect(notice).to_be_hidden()
+            if event == "none":
+                find_control(page, "Save draft").click()
+            else:
+                page.get_by_label("Note").fill("edited after the post")
+            expect(notice).to_be_visible()
             page.close()
     run_qcf("delete", *(it["id"] for it in run_qcf("outbox")["drafts"]))
 
