@@ -40,7 +40,14 @@ impl Profile {
     /// Flash storage, snapshots and backups may keep copies.
     pub fn wipe(directory: impl AsRef<Path>) -> Result<(), ProfileError> {
         let directory = directory.as_ref().to_path_buf();
-        wipe_directory(&directory).map_err(|error| ProfileError { directory, kind: error.into() })
+        wipe_directory(&directory).map_err(|mut error| {
+            // This is no success, because a profile that was moved still has its data.
+            if error.kind() == io::ErrorKind::NotFound {
+                let text = "it does not exist, or another process has wiped or moved it";
+                error = io::Error::new(error.kind(), text);
+            }
+            ProfileError { directory, kind: error.into() }
+        })
     }
 
     /// Like [`Self::wipe`] for this profile, between two of its transactions. A temporary one has no files.
@@ -365,6 +372,21 @@ mod tests {
             assert!(has_only_zeros(&hard_link).unwrap() && !directory.exists());
             committed.unwrap();
         });
+    }
+
+    #[test]
+    fn second_of_two_concurrent_wipes_names_the_other() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("profile");
+        create_profile(&directory);
+        let wipe = || Profile::wipe(&directory);
+        let results = std::thread::scope(|scope| {
+            [scope.spawn(wipe), scope.spawn(wipe)].map(|thread| thread.join().unwrap())
+        });
+        assert!(results.iter().any(Result::is_ok) && !directory.exists());
+        for error in results.into_iter().filter_map(Result::err).chain([wipe().unwrap_err()]) {
+            assert!(error.to_string().contains("another process has wiped"), "{error}");
+        }
     }
 
     /// Runs `interrupt` within a transaction of `profile` that has changed a page.
