@@ -12,6 +12,6 @@ The queue grew until a connection seemed silent again, which added another.
 **Wrong guess.** That the overload is harmless. With stalls of 10 to 19 s of the uplink alone, 21 of 21 clients registered without the fix.
 
 **Cost.** Both connections now last, so a body may be uploaded twice. The slowest run took 387 s, against 314 to 325 s for those that used to succeed, and about 260 s without a stall.
-Three connections send 3,840 bytes/s, and a fourth would still overload the slowest link. A longer interval would let the relay time the body out.
+Three connections send 3,840 bytes/s, which leaves too little of the slowest link: see [handover-3](bug-handover-3.md). A longer interval would let the relay time the body out.
 
 **Test.** `two_connections_build_no_growing_queue_on_the_slowest_link` in `qcf-channel`.

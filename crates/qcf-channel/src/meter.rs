@@ -87,7 +87,8 @@ impl LinkMeter {
         Uploader(self)
     }
 
-    pub(crate) fn get_uploader_count(&self) -> u32 {
+    /// Returns the number of connections that await the acknowledgement of an upload's round.
+    pub fn get_uploader_count(&self) -> u32 {
         self.0.lock().uploader_count
     }
 

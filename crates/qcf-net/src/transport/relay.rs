@@ -1,7 +1,6 @@
 //! The transport through the network's relays, with failover between them.
 
 use std::{
-    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -12,7 +11,9 @@ use futures::{
     future::{BoxFuture, Either, OptionFuture, select},
 };
 use qcf_crypto::ed25519;
-use qcf_protocol::{Descriptor, EpochRange, ReadRequest, RelayEntry, Request, Response};
+use qcf_protocol::{
+    Descriptor, EpochRange, ReadRequest, RelayEntry, Request, Response, registration::Step,
+};
 use tokio::time::timeout;
 
 use super::{
@@ -30,6 +31,8 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 /// The attempts that an overloaded relay uses up: one more relay is tried, and then the caller
 /// backs off.
 const REFUSAL_ATTEMPT_COST: usize = 2;
+/// The slowest link carries the uploads of this many connections, each at its lowest rate.
+const MAX_UPLOADER_COUNT: u32 = 2;
 /// After this long in one relay's queue, an operation joins that of the next relay too.
 const QUEUE_HEDGE_DELAY: Duration = Duration::from_secs(10);
 
@@ -59,7 +62,7 @@ impl RelayTransport {
             Target::Server(_) | Target::Queue => None,
         };
         let connector = Connector::new(&self.pool, context);
-        Call { connector, target, message_limit, traffic: Arc::default() }
+        Call { connector, target, message_limit, is_upload: false, traffic: Arc::default() }
     }
 }
 
@@ -85,6 +88,8 @@ impl Transport for RelayTransport {
         if matches!(request, Request::Fresh(..) | Request::Head(_) | Request::Submit(_)) {
             call.message_limit = Some(MessageLimit::Small);
         }
+        call.is_upload =
+            matches!(request, Request::Registration(it) if matches!(it.step, Step::RedeemEmail(_)));
         call.get_response(|exchange| exchange.call_gateway(&server.identity_key, request)).await
     }
 
@@ -173,6 +178,8 @@ struct Call<'a> {
     target: Target<'a>,
     /// Present if the call leaves a relay that trickles.
     message_limit: Option<MessageLimit>,
+    /// Whether the request holds an email, which may take minutes to upload.
+    is_upload: bool,
     traffic: Arc<Traffic>,
 }
 
@@ -195,7 +202,7 @@ impl<'a> Call<'a> {
         if connector.context.selection.lock().admission == Admission::Admitted {
             return Ok(());
         }
-        Call { connector, target: Target::Queue, message_limit: None, traffic }
+        Call { connector, target: Target::Queue, message_limit: None, is_upload: false, traffic }
             .run_call(Exchange::wait_in_queue)
             .await
     }
@@ -249,7 +256,7 @@ impl<'a> Call<'a> {
             }
             // Behind a proxy the circuit may be what stalls, and a new connection has another.
             let has_circuit = self.connector.pool.proxy_address.is_some() && !matches!(self.target, Target::Queue);
-            let mut exchange = pin!(attempt(exchange));
+            let mut exchange = Box::pin(attempt(exchange));
             let result = tokio::select! {
                 result = &mut exchange => result,
                 () = self.wait_until_stalled(&connection), if attempt_count > 1 && (has_circuit || has_candidate(&excluded)) => {
@@ -261,6 +268,11 @@ impl<'a> Call<'a> {
                     let next = self.run_attempts(attempt, excluded, attempt_count - 1);
                     // The bytes of the stalled connection would go on stopping the operation's timeouts.
                     let next = next.inspect_ok(|_| context.connections.abandon(&connection));
+                    // A stalled upload may resume, so a further one replaces it.
+                    if self.is_upload && context.get_meter().get_uploader_count() >= MAX_UPLOADER_COUNT {
+                        drop(exchange);
+                        return next.await;
+                    }
                     let (first, second) = match select(exchange, next).await {
                         Either::Left((result, next)) => (result, next.left_future()),
                         Either::Right((result, exchange)) => (result, exchange.right_future()),

@@ -14,6 +14,7 @@ use qcf_net::{
 use qcf_protocol::{
     MailboxQuery, Nonce, RelayEntry, Request, codec,
     oblivious::{MAX_SEALED_SIZE, RelayGreeting},
+    registration::{Claim, RegistrationRequest, Step},
 };
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
@@ -191,4 +192,59 @@ async fn timeout_names_the_link_if_every_circuit_goes_silent() {
     let error = core.start_operation().get_fresh_checkpoint().await.unwrap_err();
     assert!(reports.len() > 1, "the first circuit was not replaced");
     assert!(error.is_link_failure(), "{error}");
+}
+
+/// Each stalled circuit may resume, and three uploads would overload the slowest link.
+#[tokio::test]
+async fn email_is_uploaded_on_two_circuits_at_most() {
+    let (cluster, mut proxy) = (Cluster::start(1), Node::reserve_port());
+    let circuits = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (sender, _reports) = tokio::sync::mpsc::unbounded_channel();
+    let targets = vec![circuits.local_addr().unwrap()];
+    proxy.start(|listener| serve_socks5(listener, targets, sender));
+    cluster.wait_for_complete_greeting().await;
+    // Returns the client's socket within the first round of slices, which has 10 kB.
+    let stall_circuit = async || {
+        let (mut client, _) = circuits.accept().await.unwrap();
+        let mut relay = TcpStream::connect(cluster.relays[0].get_address()).await.unwrap();
+        let ((from_client, mut to_client), (mut from_relay, mut to_relay)) =
+            (client.split(), relay.split());
+        let mut first_bytes = from_client.take(5000);
+        tokio::select! {
+            _ = io::copy(&mut first_bytes, &mut to_relay) => {}
+            _ = io::copy(&mut from_relay, &mut to_client) => {}
+        }
+        client
+    };
+    let is_uploading = async |socket: &mut TcpStream| {
+        let _ = timeout(Duration::from_secs(1), io::copy(socket, &mut io::sink())).await;
+        let mut slice = [0; 2000];
+        matches!(timeout(Duration::from_secs(5), socket.read_exact(&mut slice)).await, Ok(Ok(_)))
+    };
+    let list_uploads = async {
+        let (mut first, mut second) = (stall_circuit().await, stall_circuit().await);
+        // The first circuit resumes, with a TLS record of 4,096 bytes that takes an hour.
+        tokio::spawn(async move {
+            first.write_all(&[0x17, 3, 3, 0x10, 0]).await.unwrap();
+            while first.write_all(&[0]).await.is_ok() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        let mut third = stall_circuit().await;
+        tokio::join!(is_uploading(&mut second), is_uploading(&mut third))
+    };
+    let (server, context) = (cluster.get_server(0), cluster.create_context());
+    let claim = Claim {
+        address: "ada@news.example".parse().unwrap(),
+        device_key: server.identity_key,
+        time_s: 0,
+    };
+    let step = Step::RedeemEmail(vec![0; 200_000]);
+    let request = Request::Registration(Box::new(RegistrationRequest { epoch: 0, claim, step }));
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    tokio::select! {
+        result = transport.call(&server, &request, &context) => panic!("the call ended: {:?}", result.err()),
+        uploads = list_uploads => assert_eq!(uploads, (false, true)),
+    }
 }
