@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 import sys
 import threading
@@ -59,6 +60,19 @@ def launch_ui(*options: str) -> Iterator[str]:
             process.terminate()
 
 
+def is_profile_unlocked() -> bool:
+    """Returns whether no transaction runs. A read also blocks every commit."""
+    path = os.path.join(os.environ["QCF_PROFILE"], "profile.db")
+    with contextlib.closing(sqlite3.connect(path, timeout=1)) as connection:
+        try:
+            connection.execute("BEGIN EXCLUSIVE")
+        except sqlite3.OperationalError as error:
+            if "locked" not in str(error):
+                raise
+            return False
+    return True
+
+
 @contextlib.contextmanager
 def start_paused_send(note: str) -> Iterator[subprocess.Popen[bytes]]:
     """Keeps a draft in the state of being sent. The network must be down."""
@@ -69,9 +83,8 @@ def start_paused_send(note: str) -> Iterator[subprocess.Popen[bytes]]:
                 assert process.poll() is None, "the send has ended"
             while True:
                 process.send_signal(signal.SIGSTOP)
-                # It may have stopped inside a transaction.
-                with contextlib.suppress(subprocess.TimeoutExpired):
-                    subprocess.check_call([QCF_PROGRAM, "proxy", "--remove"], timeout=5)
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+                if is_profile_unlocked():
                     break
                 process.send_signal(signal.SIGCONT)
                 time.sleep(0.1)
