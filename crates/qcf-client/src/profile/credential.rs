@@ -111,7 +111,7 @@ impl Profile {
 
     /// Marks a device key as this profile's, so that its notice raises no warning.
     pub fn add_device_key(&self, key: ed25519::PublicKey) -> Result<(), ProfileError> {
-        self.write(|transaction| transaction.put(&OwnDevice(key)))
+        self.write(|transaction| transaction.add_device_key(key))
     }
 
     /// Stores a registration on `network`. Keys, cursors and messages of earlier registrations
@@ -181,6 +181,10 @@ impl Profile {
 }
 
 impl Transaction<'_> {
+    pub(crate) fn add_device_key(&self, key: ed25519::PublicKey) -> StorageResult<()> {
+        self.put(&OwnDevice(key))
+    }
+
     pub(crate) fn is_own_device(&self, key: &ed25519::PublicKey) -> StorageResult<bool> {
         Ok(self.get::<OwnDevice>(key)?.is_some())
     }

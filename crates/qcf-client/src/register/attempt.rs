@@ -181,41 +181,52 @@ impl Attempt {
         profile.run_blocking(move |profile| profile.read(Self::read_rows)).await
     }
 
-    /// Returns the resumable attempt for `address`, or one for another address that holds a proof.
-    /// Suspends one that holds none.
-    pub async fn select(
+    /// Returns the attempt to resume, or else stores and returns this one. It is one transaction, so
+    /// that calls that start together overwrite no attempt. `is_restart` deletes all others first.
+    pub async fn select_or_insert(
+        self,
         profile: &Profile,
-        address: &Address,
         fresh: &FreshCheckpoint,
-    ) -> Result<Option<Self>, ProfileError> {
-        let (address, fresh) = (address.clone(), fresh.clone());
+        is_restart: bool,
+    ) -> Result<Self, ProfileError> {
+        let fresh = fresh.clone();
         let swap_rows = move |transaction: &Transaction| {
-            if let Some(current) =
-                Self::read_rows(transaction)?.filter(|it| it.is_resumable(&fresh))
-            {
-                if current.claim.address == address || current.has_proof() {
-                    return Ok(Some(current));
-                }
-                transaction.put(&SuspendedAttempt(current.clone(), current.responses))?;
+            if is_restart {
+                Self::delete_rows(transaction)?;
+            } else if let Some(stored) = Self::select(transaction, &self.claim.address, &fresh)? {
+                return Ok(stored);
             }
-            let mut selected = None;
-            for SuspendedAttempt(attempt, responses) in transaction.list()? {
-                let (is_selected, is_resumable) =
-                    (attempt.claim.address == address, attempt.is_resumable(&fresh));
-                if is_selected || !is_resumable {
-                    transaction.delete::<SuspendedAttempt>(&attempt.claim.device_key)?;
-                }
-                if is_selected && is_resumable {
-                    selected.insert(Self { responses, ..attempt }).write_rows(transaction)?;
-                }
-            }
-            Ok(selected)
+            transaction.add_device_key(self.claim.device_key)?;
+            self.write_rows(transaction).map(|()| self)
         };
         profile.run_blocking(|profile| profile.write(swap_rows)).await
     }
 
-    pub async fn save(self, profile: &Profile) -> Result<(), ProfileError> {
-        profile.run_blocking(move |profile| profile.write(|it| self.write_rows(it))).await
+    /// Returns the resumable attempt for `address`, or one for another address that holds a proof.
+    /// Suspends one that holds none.
+    fn select(
+        transaction: &Transaction,
+        address: &Address,
+        fresh: &FreshCheckpoint,
+    ) -> StorageResult<Option<Self>> {
+        if let Some(current) = Self::read_rows(transaction)?.filter(|it| it.is_resumable(fresh)) {
+            if current.claim.address == *address || current.has_proof() {
+                return Ok(Some(current));
+            }
+            transaction.put(&SuspendedAttempt(current.clone(), current.responses))?;
+        }
+        let mut selected = None;
+        for SuspendedAttempt(attempt, responses) in transaction.list()? {
+            let (is_selected, is_resumable) =
+                (attempt.claim.address == *address, attempt.is_resumable(fresh));
+            if is_selected || !is_resumable {
+                transaction.delete::<SuspendedAttempt>(&attempt.claim.device_key)?;
+            }
+            if is_selected && is_resumable {
+                selected.insert(Self { responses, ..attempt }).write_rows(transaction)?;
+            }
+        }
+        Ok(selected)
     }
 
     /// Edits the stored attempt in one transaction, if there is one, and returns it.
@@ -262,13 +273,14 @@ impl Attempt {
     }
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {
-        let delete_rows = |transaction: &Transaction| {
-            transaction.clear_table::<SuspendedAttempt>()?;
-            transaction.delete::<Responses>(&())?;
-            transaction.delete::<PendingNotice>(&())?;
-            transaction.delete::<Self>(&()).map(drop)
-        };
-        profile.run_blocking(move |profile| profile.write(delete_rows)).await
+        profile.run_blocking(move |profile| profile.write(Self::delete_rows)).await
+    }
+
+    fn delete_rows(transaction: &Transaction) -> StorageResult<()> {
+        transaction.clear_table::<SuspendedAttempt>()?;
+        transaction.delete::<Responses>(&())?;
+        transaction.delete::<PendingNotice>(&())?;
+        transaction.delete::<Self>(&()).map(drop)
     }
 
     fn read_rows(transaction: &Transaction) -> StorageResult<Option<Self>> {

@@ -182,26 +182,19 @@ async fn prepare_attempt(
 ) -> Result<Attempt, RegisterError> {
     attempt.device_name = options.device_name.clone().unwrap_or_default();
     let Some(profile) = profile else { return Ok(attempt) };
-    if options.restart {
-        Attempt::delete(profile).await?;
-    } else if let Some(mut stored) = Attempt::select(profile, &attempt.claim.address, fresh).await?
-    {
-        if stored.claim.address != attempt.claim.address {
-            return Err(RegisterError::OtherAttempt);
-        }
-        stored.device_name = options.device_name.clone().unwrap_or(stored.device_name);
-        return Ok(stored);
-    }
     if options.device_name.is_none() {
         let devices = profile.run_blocking(Profile::list_devices).await?;
         let earlier = devices.iter().find(|device| device.is_this_profile);
         attempt.device_name =
             earlier.and_then(|it| DeviceName::parse(&it.label.name).ok()).unwrap_or_default();
     }
-    let device_key = attempt.claim.device_key;
-    profile.run_blocking(move |profile| profile.add_device_key(device_key)).await?;
-    attempt.clone().save(profile).await?;
-    Ok(attempt)
+    let address = attempt.claim.address.clone();
+    let mut stored = attempt.select_or_insert(profile, fresh, options.restart).await?;
+    if stored.claim.address != address {
+        return Err(RegisterError::OtherAttempt);
+    }
+    stored.device_name = options.device_name.clone().unwrap_or(stored.device_name);
+    Ok(stored)
 }
 
 async fn receive_codes(
@@ -262,5 +255,37 @@ async fn supervise(
         }
         state.borrow().check_viability(operation, stopwatch, options.proof_timeout)?;
         let _ = timeout(CHECK_INTERVAL, changes.changed()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{
+        simulation::Simulation,
+        user::{User, get_ada, get_bob},
+    };
+
+    #[tokio::test]
+    async fn calls_that_start_together_discard_no_attempt() {
+        let (simulation, options) = (Simulation::new(4), RegisterOptions::default());
+        for other_address in [get_ada(), get_bob()] {
+            for _ in 0..10 {
+                let user = User::new(&simulation);
+                let fresh = user.get_core().start_operation().get_fresh_checkpoint().await.unwrap();
+                let time_s =
+                    round_claim_time(fresh.get_network().get_schedule(), fresh.get_time_ms());
+                let profile = user.get_profile();
+                let prepare = |address| {
+                    prepare_attempt(Some(profile), Attempt::new(&address, time_s), &fresh, &options)
+                };
+                let (first, second) =
+                    tokio::try_join!(prepare(get_ada()), prepare(other_address.clone())).unwrap();
+                for claim in [first.claim.clone(), second.claim.clone()] {
+                    assert!(!Attempt::is_discarded(profile, claim).await.unwrap());
+                }
+                assert_eq!(first.claim == second.claim, other_address == get_ada());
+            }
+        }
     }
 }
