@@ -1,6 +1,6 @@
 //! The commands that read a server's key directory.
 
-use std::fs;
+use std::{fs, process::Command, thread};
 
 use qcf::cluster::ServerState;
 
@@ -123,4 +123,26 @@ fn check_reports_no_lost_share_after_a_handover_that_it_has_not_seen() {
     let checks = command.run_json().expect_json(1)["checks"].clone();
     let keys = checks.as_array().unwrap().iter().find(|check| check["name"] == "keys").unwrap();
     assert_eq!(keys["result"], "warning", "{keys}");
+}
+
+#[test]
+fn check_reports_no_damage_of_a_file_that_is_being_erased() {
+    let cluster = TestCluster::launch(4);
+    cluster.stop().unwrap();
+    let attempt = cluster.load_server_config(0).unwrap().key_directory.join("rosters/0-retired");
+    let path = attempt.join("endorsements");
+    fs::create_dir(&attempt).unwrap();
+    // Opening a FIFO waits for its reader, so the file is removed during the check's first read.
+    assert!(Command::new("mkfifo").args(["-m", "600"]).arg(&path).status().unwrap().success());
+    let erasure = thread::spawn(move || {
+        let _writer = fs::File::options().write(true).open(&path).unwrap();
+        fs::remove_dir_all(attempt).unwrap();
+    });
+    let command = QcfCommand::new(&["server", "check"]);
+    let command = command.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
+    // The mail sink is stopped too.
+    let checks = command.run_json().expect_json(1)["checks"].clone();
+    let keys = checks.as_array().unwrap().iter().find(|check| check["name"] == "keys").unwrap();
+    assert_eq!(keys["result"], "ok", "{keys}");
+    wait_until("the check has read the file", || erasure.is_finished());
 }

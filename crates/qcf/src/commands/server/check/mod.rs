@@ -3,7 +3,7 @@
 
 mod mail;
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
@@ -30,6 +30,9 @@ use crate::{
     runtime::{block_on, get_unix_time_ms},
 };
 
+/// The retries of a failed check of the keys last 3 s, far longer than the syncs of an erasure.
+const KEY_RETRY_COUNT: usize = 12;
+const KEY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A third of the lead at which other servers stop voting for this server's blocks.
 const MAX_CLOCK_SKEW_MS: u64 = qcf_protocol::constants::MAX_CLOCK_LEAD_MS / 3;
 /// Each block carries one leader's clock, so the check takes the median of several.
@@ -97,7 +100,7 @@ async fn run_checks(arguments: &Arguments, config: &ServerConfig) -> Vec<Check> 
     ];
     match &config.founding_file {
         Some(founding_file) if !config.network_file.exists() => {
-            results.push(("keys", check_founding(founding_file, config)));
+            results.push(("keys", retry_key_check(|| check_founding(founding_file, config)).await));
         }
         _ => results.extend(check_membership(config).await),
     }
@@ -123,7 +126,19 @@ async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, CheckResu
         Ok((CheckStatus::Warning, cause)) => check_reported_clock(config, cause),
         result => result,
     };
-    vec![("clock", clock), ("keys", check_keys(&config.key_directory, &network))]
+    let keys = retry_key_check(|| check_keys(&config.key_directory, &network)).await;
+    vec![("clock", clock), ("keys", keys)]
+}
+
+/// The server overwrites a retired key file before it removes it, so only a lasting failure counts.
+async fn retry_key_check(check: impl Fn() -> CheckResult) -> CheckResult {
+    for _ in 0..KEY_RETRY_COUNT {
+        if let Ok(result) = check() {
+            return Ok(result);
+        }
+        tokio::time::sleep(KEY_RETRY_INTERVAL).await;
+    }
+    check()
 }
 
 fn check_permissions(config_file: &Path, config: &ServerConfig) -> CheckResult {
