@@ -10,7 +10,9 @@ use super::{
     simulation::Behavior,
     user::{DAY_MS, User, create_draft, get_ada, get_bob, list_notes},
 };
-use crate::{Client, Codename, Digest, FetchOptions, Freshness, Mailbox, Profile};
+use crate::{
+    Client, Codename, Digest, FetchOptions, Freshness, Mailbox, Profile, profile::OpenRequest,
+};
 
 /// 1.3 MB in each mailbox.
 const RECORD_COUNT: usize = 4000;
@@ -185,4 +187,25 @@ async fn restore_brings_back_no_reply_that_was_deleted_after_the_end_of_polling(
         user.restore_requests(&get_bob(), &codename).await.unwrap();
         assert_eq!(list_notes(&user.fetch_fresh().await), expected);
     }
+}
+
+/// See journal/bug-tombstone-5.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted reply is in the inbox")]
+async fn restore_brings_back_no_reply_that_an_earlier_release_deleted() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let request_id = pair.send_requests(1).await[0];
+    pair.send_reply(&request_id, "deleted").await;
+    let (profile, messages) = (pair.ada.get_profile(), pair.ada.fetch_fresh().await.messages);
+    // Without the request's key, a deletion stores no tombstone, like that of an earlier release.
+    let request: OpenRequest = profile.read(|it| it.get(&request_id)).unwrap().unwrap();
+    profile.write(|it| it.delete::<OpenRequest>(&request_id)).unwrap();
+    profile.delete(&messages[0].id).unwrap();
+    profile.write(|it| it.put(&request)).unwrap();
+
+    profile.delete(&request_id).unwrap();
+    pair.ada.restore_requests(&get_bob(), &codename).await.unwrap();
+    let report = pair.ada.fetch_fresh().await;
+    assert!(!list_notes(&report).contains(&"deleted"), "the deleted reply is in the inbox");
 }
