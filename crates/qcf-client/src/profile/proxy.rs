@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 
 use super::{Entry, Profile, ProfileError, ProfileErrorKind, StorageResult, Transaction};
 use crate::{
@@ -23,6 +24,9 @@ struct ProxyPolicy {
     profile: Profile,
     core_address: Option<String>,
 }
+
+/// Like [`ProxyPolicy`], for a core that stores nothing in the profile, and so outlasts it.
+struct DirectoryPolicy(Mutex<Arc<ProxyPolicy>>);
 
 impl Entry for StoredProxy {
     const TABLE: &'static str = "proxy";
@@ -65,19 +69,68 @@ impl Profile {
         let core_address = core.get_proxy_address().map(str::to_owned);
         core.with_dial_policy(Some(Arc::new(ProxyPolicy { profile: self.clone(), core_address })))
     }
+
+    /// Like [`Self::guard_connections`], for a `core` that stores nothing in this profile. After a wipe
+    /// or a change of the passphrase, it follows the profile that the directory then holds, if any. If that
+    /// one is encrypted, `core` connects only if it has a proxy.
+    pub fn guard_connections_by_directory(&self, core: Core) -> Core {
+        let core_address = core.get_proxy_address().map(str::to_owned);
+        let policy = Arc::new(ProxyPolicy { profile: self.clone(), core_address });
+        core.with_dial_policy(Some(Arc::new(DirectoryPolicy(Mutex::new(policy)))))
+    }
+}
+
+impl ProxyPolicy {
+    fn check_stored(
+        &self,
+        stored: Result<Option<StoredProxy>, ProfileError>,
+    ) -> Result<(), DialRefusal> {
+        let refuse = |error: ProfileError, is_definite| DialRefusal {
+            cause: error.to_string(),
+            is_definite,
+        };
+        let stored = stored.map_err(|error| refuse(error, false))?;
+        StoredProxy::check_address(stored.as_ref(), self.core_address.as_deref())
+            .map_err(|kind| refuse(self.profile.describe_error(kind), true))
+    }
 }
 
 #[async_trait]
 impl DialPolicy for ProxyPolicy {
     async fn check_dial(&self) -> Result<(), DialRefusal> {
-        let refuse = |error: ProfileError, is_definite| DialRefusal {
-            cause: error.to_string(),
-            is_definite,
+        self.check_stored(self.profile.run_blocking(Profile::get_proxy).await)
+    }
+}
+
+#[async_trait]
+impl DialPolicy for DirectoryPolicy {
+    async fn check_dial(&self) -> Result<(), DialRefusal> {
+        use ProfileErrorKind::{PassphraseChanged, PassphraseRequired, Removed, WrongKey};
+
+        let policy = self.0.lock().clone();
+        let stored = policy.profile.run_blocking(Profile::get_proxy).await;
+        if !matches!(stored, Err(ProfileError { kind: Removed | PassphraseChanged, .. })) {
+            return policy.check_stored(stored);
+        }
+        let reopen = |profile: &Profile| {
+            let directory = profile.directory.as_path();
+            Profile::exists(directory).then(|| Profile::open(directory, None))
         };
-        let stored = self.profile.run_blocking(Profile::get_proxy).await;
-        let stored = stored.map_err(|error| refuse(error, false))?;
-        StoredProxy::check_address(stored.as_ref(), self.core_address.as_deref())
-            .map_err(|kind| refuse(self.profile.describe_error(kind), true))
+        match policy.profile.run_blocking(reopen).await {
+            None | Some(Err(ProfileError { kind: Removed, .. })) => Ok(()),
+            Some(Err(ProfileError { kind: PassphraseRequired | WrongKey, .. }))
+                if policy.core_address.is_some() =>
+            {
+                Ok(())
+            }
+            Some(Err(error)) => policy.check_stored(Err(error)),
+            Some(Ok(profile)) => {
+                let core_address = policy.core_address.clone();
+                let policy = Arc::new(ProxyPolicy { profile, core_address });
+                *self.0.lock() = policy.clone();
+                policy.check_dial().await
+            }
+        }
     }
 }
 

@@ -30,6 +30,7 @@ mod simulated_stream;
 pub(crate) mod simulation;
 mod submit;
 mod suspension;
+mod temporary_proxy;
 mod thread_order;
 mod threads;
 mod triage;

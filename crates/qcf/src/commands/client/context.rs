@@ -188,7 +188,7 @@ impl ClientArguments {
         let proxy_address = self.select_proxy(profile.as_ref())?;
         let core = Core::with_standard_transport(network, proxy_address, self.get_round_trip());
         Ok(match profile {
-            Some(profile) => profile.guard_connections(core),
+            Some(profile) => profile.guard_connections_by_directory(core),
             None => core,
         })
     }
