@@ -12,4 +12,4 @@
 
 **Cost.** Profile reads each outbox entry once more.
 
-**Test.** `note_of_a_refused_entry_is_on_one_list_of_drafts_until_it_is_sent` covers the list. The page's count was checked with the tester's script.
+**Test.** `note_of_a_refused_entry_is_on_one_list_of_drafts_until_it_is_sent` covers the list. The page's count was checked with a model-run script.

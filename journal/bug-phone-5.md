@@ -1,4 +1,4 @@
-# phone-5: beside a running sync, a wipe failed or left rows that were not zeroed
+# phone-5: beside a running sync, a wipe failed or left rows that were not zeroed (partly open)
 
 **Found by** a model-run test of the clients.
 
@@ -35,3 +35,4 @@ A late write thus precedes the wipe's second pass or its own client's check. All
 Systems other than Linux and Android have neither the lock nor the check; no build for one has been run. Pages that the commit adds to its removed journal stay in free blocks, as those of every commit's journal do.
 
 **Tests.** `commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data`, `commit_zeroes_no_file_that_was_renamed_replaced_linked_or_removed` and `closing_a_profile_keeps_the_lock_of_another_in_its_process`.
+`commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data_in_a_hard_link` is expected to fail.

@@ -157,6 +157,6 @@ All are from reading, or were seen once.
 - `qcf server check` passes a share that the server could not erase, because of another owner or a read-only mount.
 - A registration whose twin finishes before they have shared the codes waits for codes until its timeout.
 - A proof of 200 kB with 40 servers at 32 kbit/s was not run to its end, nor one with 13 lying intakes.
-- `ada@paper.com.Thanks` gets no hint.
+- `ada@paper.com.Thanks` gets no hint. Text that is typed for `qcf send --draft ID --edit` is dropped if another process deletes that draft meanwhile.
 - Beside two watches on a disk with syncs of 800 ms, one command took 95 s.
 - At a host load of 250, `relay_gets_no_more_than_f_plus_1_draws_to_steer_an_operation` once saw a third draw. By the code, that follows if the honest relay takes over 3 s to connect.

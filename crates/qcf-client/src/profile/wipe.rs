@@ -412,6 +412,20 @@ mod tests {
         assert!(result.unwrap_err().to_string().contains("wiped"));
     }
 
+    /// The open part of journal/bug-phone-5.md.
+    #[cfg(target_os = "linux")]
+    #[test]
+    #[should_panic(expected = "the commit has written over the zeros")]
+    fn commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data_in_a_hard_link() {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, hard_link] = ["profile", "link"].map(|name| root.path().join(name));
+        let profile = Profile::open(&directory, None).unwrap();
+        fs::hard_link(directory.join(FILE_NAME), &hard_link).unwrap();
+        write_around(&profile, || Profile::wipe(&directory).unwrap()).unwrap_err();
+        drop(profile);
+        assert!(has_only_zeros(&hard_link).unwrap(), "the commit has written over the zeros");
+    }
+
     #[cfg(target_os = "linux")]
     #[test]
     fn commit_zeroes_no_file_that_was_renamed_replaced_linked_or_removed() {

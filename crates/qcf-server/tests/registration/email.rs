@@ -262,11 +262,13 @@ async fn false_email_does_not_end_the_wait_while_the_intakes_are_unreachable() {
         let answer_request: Lie = Arc::new(move |index, request, response| {
             let text = ProofText { digest: request.claim.compute_digest(&network).0 };
             Some(match request.step {
-                Step::CollectEmail if index == 6 => {
+                _ if request.step.is_poll() && index == 6 => {
                     Email(Some(format!("Subject: {}\r\n\r\n", text.get_subject()).into()))
                 }
                 // The client treats this refusal as no answer.
-                Step::CollectEmail if start.elapsed().as_secs() < 2 => Refused(Refusal::FutureTime),
+                _ if request.step.is_poll() && start.elapsed().as_secs() < 2 => {
+                    Refused(Refusal::FutureTime)
+                }
                 _ => response,
             })
         });

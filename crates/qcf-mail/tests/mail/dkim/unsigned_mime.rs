@@ -200,9 +200,12 @@ async fn ticket_number_in_an_encoded_later_part_is_refused() {
     let mut accepted_parts = Vec::new();
     for part in &later_parts {
         let inner = build_multipart("mixed", "", &[&proof, &logo, part]);
-        for entity in
-            [build_multipart("signed", "", &[&inner, &logo]), build_opaque_signature(&inner), inner]
-        {
+        for entity in [
+            build_multipart("mixed", "", &[&proof, part]),
+            build_multipart("signed", "", &[&inner, &logo]),
+            build_opaque_signature(&inner),
+            inner,
+        ] {
             let signed = fixture.sign_as_provider(ICLOUD_HEADERS, &replace_entity(&entity));
             if fixture.get_refusal(&signed).await != Some(AlteredText) {
                 accepted_parts.push(part);
