@@ -100,13 +100,20 @@ pub(crate) fn erase_path(path: &Path) -> Result<(), Error> {
     }
 }
 
-fn erase_existing_path(path: &Path) -> io::Result<()> {
+fn grant_owner_access(path: &Path) -> io::Result<fs::Metadata> {
     let metadata = fs::symlink_metadata(path)?;
     let mode = if metadata.is_dir() { 0o700 } else { 0o600 };
     if !metadata.is_symlink() && metadata.permissions().mode() & mode != mode {
-        // The operator may have made it read-only. If it has another owner, the steps below decide.
+        // The operator may have made it read-only. If it has another owner, the erasure decides.
         let _ = fs::set_permissions(path, Permissions::from_mode(mode));
     }
+    Ok(metadata)
+}
+
+fn erase_existing_path(path: &Path) -> io::Result<()> {
+    let metadata = grant_owner_access(path)?;
+    // The removal writes to the parent.
+    let _ = path.parent().map(grant_owner_access);
     if metadata.is_dir() {
         for entry in fs::read_dir(path)? {
             erase_path(&entry?.path()).map_err(io::Error::other)?;
@@ -129,6 +136,18 @@ mod tests {
     use std::fs::File;
 
     use super::*;
+
+    #[test]
+    fn erasure_of_one_file_makes_its_directory_writable() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("endorsements");
+        fs::write(&path, b"secret").unwrap();
+        fs::set_permissions(&directory, Permissions::from_mode(0o500)).unwrap();
+        erase_path(&path).unwrap();
+        assert!(!path.exists());
+        // Root may write regardless of the mode.
+        assert_eq!(fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
+    }
 
     #[test]
     fn read_only_file_in_a_read_only_directory_is_erased() {
