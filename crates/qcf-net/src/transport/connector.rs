@@ -137,9 +137,11 @@ impl<'a> Connector<'a> {
         let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
         let (start, mut errors) = (Instant::now(), Vec::new());
         let (mut has_redialed, mut redial_index) = (false, None);
+        let mut running_starts = Vec::new();
         loop {
             let dial_start = Instant::now();
             dials.extend(undialed.next().or(redial_index.take()).map(|index| {
+                running_starts.push(dial_start);
                 self.pool
                     .connect_relay(index, self.context)
                     .map(move |result| (index, dial_start, result))
@@ -158,6 +160,9 @@ impl<'a> Connector<'a> {
                     continue;
                 }
             };
+            if let Some((_, dial_start, _)) = &result {
+                running_starts.retain(|other| other != dial_start);
+            }
             match result {
                 Some((index, dial_start, Ok(connection))) => {
                     self.record_overtaken_time(dial_start - start, dial_start.elapsed());
@@ -166,6 +171,9 @@ impl<'a> Connector<'a> {
                     excluded.retain(|&other| other != index);
                     return Ok(connection);
                 }
+                // The proxy may be busy with an earlier dial, whose result decides.
+                Some((_, dial_start, Err(ErrorKind::ProxyUnavailable(_))))
+                    if running_starts.iter().any(|other| *other < dial_start) => {}
                 Some((_, _, Err(error @ ErrorKind::ProxyUnavailable(_)))) => return Err(error),
                 // Both dials of one relay have failed.
                 Some((index, _, Err(_))) if excluded.contains(&index) => {}

@@ -145,3 +145,24 @@ async fn concurrent_calls_dial_a_relay_that_never_greets_on_two_circuits_in_all(
     assert!(results.iter().all(Result::is_err));
     assert_eq!(reports.len(), 2);
 }
+
+#[tokio::test]
+async fn slow_dial_succeeds_although_the_proxy_greets_no_second_dial() {
+    let (cluster, mut proxy) = (Cluster::start(1), Node::reserve_port());
+    let relay = cluster.relays[0].get_address();
+    proxy.start(|listener| async move {
+        let (socket, _) = listener.accept().await?;
+        let (session, _) = Socks5ServerProtocol::accept_password_auth(socket, |_, _| true).await?;
+        let (session, ..) = session.read_command().await?;
+        let (mut second_socket, _) = listener.accept().await?;
+        // The client closes it at the timeout of the greeting.
+        tokio::io::copy(&mut second_socket, &mut tokio::io::sink()).await?;
+        let stream = session.reply_success(relay).await?;
+        fast_socks5::server::transfer(stream, TcpStream::connect(relay).await?).await;
+        anyhow::Ok(())
+    });
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let result = transport.connect(&cluster.create_context()).await;
+    assert!(result.is_ok(), "{:?}", result.err());
+}
