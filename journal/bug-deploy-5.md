@@ -4,8 +4,10 @@ Found by a model-run test that ran the check beside repeated reshares. It advise
 
 **Cause.** The check reads the roster and then the keys. A handover in between erases that roster's keys.
 
-**Fix.** If the server holds the keys of the reshare that ends that epoch, the check warns, and asks to be run again.
+**Fix.** Each repetition of a failed check ([tombstone-4](bug-tombstone-4.md)) reads the server's saved changes again.
 
-**Cost.** A share that is really lost is only a warning while the reshare that repairs it is pending.
+**What failed.** The first fix only warned if the server held the keys of a pending reshare. A share that was really lost then passed, as an earlier bug's script showed.
 
-**Test.** `check_reports_no_lost_share_after_a_handover_that_it_has_not_seen`.
+**Cost.** A server that stops between the erasure and the write of its change fails the check until its next start, unless a relay supplies the change.
+
+**Test.** `check_reports_a_lost_share_beside_a_pending_reshare_unless_its_handover_is_saved_meanwhile`.

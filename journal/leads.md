@@ -155,8 +155,11 @@ All are from reading, or were seen once.
 - The network stalled in one of 28 runs in which all old servers died just after a handover to a larger roster. That is beyond the old roster's fault limit.
 - `export-network` beside a 0.2.0 server once wrote the previous epoch.
 - `qcf server check` passes a share that the server could not erase, because of another owner or a read-only mount.
+- An upload's last attempt is never cancelled, so calls of different ages may still use three connections.
 - A registration whose twin finishes before they have shared the codes waits for codes until its timeout.
 - A proof of 200 kB with 40 servers at 32 kbit/s was not run to its end, nor one with 13 lying intakes.
-- `ada@paper.com.Thanks` gets no hint. Text that is typed for `qcf send --draft ID --edit` is dropped if another process deletes that draft meanwhile.
+- Lying intakes' tokens offset honest refusals, so polls may stay paused for longer than pacer-3 says.
+- Without a quorum, 2 of 72 sends said that the relays were overloaded.
+- `ada@paper.com.Thanks` and `ada@paper。com。Thanks` get no hint. Text that is typed for `qcf send --draft ID --edit` is dropped if another process deletes that draft meanwhile.
 - Beside two watches on a disk with syncs of 800 ms, one command took 95 s.
 - At a host load of 250, `relay_gets_no_more_than_f_plus_1_draws_to_steer_an_operation` once saw a third draw. By the code, that follows if the honest relay takes over 3 s to connect.

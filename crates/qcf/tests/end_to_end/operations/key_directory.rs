@@ -106,43 +106,56 @@ fn start_and_check_refuse_a_key_directory_of_another_network() {
     assert!(checks.contains(expected), "{checks}");
 }
 
-/// This is the state between the erasure of the old keys and the write of the change.
+/// Returns the `keys` check of server 0 in a stopped cluster.
+fn check_keys(cluster: &TestCluster) -> serde_json::Value {
+    let command = QcfCommand::new(&["server", "check"]);
+    let command = command.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
+    // The mail sink is stopped too.
+    let checks = command.run_json().expect_json(1)["checks"].clone();
+    checks.as_array().unwrap().iter().find(|check| check["name"] == "keys").unwrap().clone()
+}
+
+/// Erases a retired key file while the check first reads it, and then calls `after_erasure`.
+fn assert_keys_pass_during_erasure(
+    cluster: &TestCluster,
+    after_erasure: impl FnOnce() + Send + 'static,
+) {
+    let attempt = cluster.load_server_config(0).unwrap().key_directory.join("rosters/0-retired");
+    let path = attempt.join("endorsements");
+    fs::create_dir(&attempt).unwrap();
+    // Opening a FIFO waits for its reader.
+    assert!(Command::new("mkfifo").args(["-m", "600"]).arg(&path).status().unwrap().success());
+    let erasure = thread::spawn(move || {
+        let _writer = fs::File::options().write(true).open(&path).unwrap();
+        fs::remove_dir_all(attempt).unwrap();
+        after_erasure();
+    });
+    let keys = check_keys(cluster);
+    assert_eq!(keys["result"], "ok", "{keys}");
+    wait_until("the check has read the file", || erasure.is_finished());
+}
+
 #[test]
-fn check_reports_no_lost_share_after_a_handover_that_it_has_not_seen() {
+fn check_reports_a_lost_share_beside_a_pending_reshare_unless_its_handover_is_saved_meanwhile() {
     let cluster = TestCluster::launch(4);
     let config = cluster.load_server_config(0).unwrap();
     let first_network = fs::read(&config.network_file).unwrap();
     cluster.replace_servers(&[], |_| Ok(())).unwrap();
     wait_for_change(&cluster, 0);
     cluster.stop().unwrap();
+    // This is also the state between the erasure of the old keys and the write of the change.
     fs::write(&config.network_file, first_network).unwrap();
-    fs::remove_file(config.key_directory.join("network.toml")).unwrap();
-    let command = QcfCommand::new(&["server", "check"]);
-    let command = command.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
-    // The mail sink is stopped too.
-    let checks = command.run_json().expect_json(1)["checks"].clone();
-    let keys = checks.as_array().unwrap().iter().find(|check| check["name"] == "keys").unwrap();
-    assert_eq!(keys["result"], "warning", "{keys}");
+    let (path, moved_path) = (config.key_directory.join("network.toml"), cluster.get_path("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    let keys = check_keys(&cluster);
+    assert_eq!(keys["result"], "failed", "{keys}");
+    assert!(keys["detail"].as_str().unwrap().contains("holds no share"), "{keys}");
+    assert_keys_pass_during_erasure(&cluster, || fs::rename(moved_path, path).unwrap());
 }
 
 #[test]
 fn check_reports_no_damage_of_a_file_that_is_being_erased() {
     let cluster = TestCluster::launch(4);
     cluster.stop().unwrap();
-    let attempt = cluster.load_server_config(0).unwrap().key_directory.join("rosters/0-retired");
-    let path = attempt.join("endorsements");
-    fs::create_dir(&attempt).unwrap();
-    // Opening a FIFO waits for its reader, so the file is removed during the check's first read.
-    assert!(Command::new("mkfifo").args(["-m", "600"]).arg(&path).status().unwrap().success());
-    let erasure = thread::spawn(move || {
-        let _writer = fs::File::options().write(true).open(&path).unwrap();
-        fs::remove_dir_all(attempt).unwrap();
-    });
-    let command = QcfCommand::new(&["server", "check"]);
-    let command = command.with_option("--config", cluster.get_server(0).unwrap().get_config_file());
-    // The mail sink is stopped too.
-    let checks = command.run_json().expect_json(1)["checks"].clone();
-    let keys = checks.as_array().unwrap().iter().find(|check| check["name"] == "keys").unwrap();
-    assert_eq!(keys["result"], "ok", "{keys}");
-    wait_until("the check has read the file", || erasure.is_finished());
+    assert_keys_pass_during_erasure(&cluster, || {});
 }

@@ -3,7 +3,7 @@
 
 mod mail;
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
+use std::{cmp::max_by_key, fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
@@ -126,7 +126,13 @@ async fn check_membership(config: &ServerConfig) -> Vec<(&'static str, CheckResu
         Ok((CheckStatus::Warning, cause)) => check_reported_clock(config, cause),
         result => result,
     };
-    let keys = retry_key_check(|| check_keys(&config.key_directory, &network)).await;
+    let keys = retry_key_check(|| {
+        // A handover meanwhile erases the keys of `network`, and then saves its change.
+        let saved = load_latest_network(config)?;
+        let latest = max_by_key(&saved, &network, |network| network.get_config().epoch);
+        check_keys(&config.key_directory, latest)
+    })
+    .await;
     vec![("clock", clock), ("keys", keys)]
 }
 
@@ -279,20 +285,8 @@ fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
     let index = roster.find_index(&identity).ok_or_else(|| {
         anyhow!("the identity key {identity} in {directory} is not in roster version {version}")
     })?;
-    let has_keys = keys.load_roster_keys(roster)?.is_some();
-    // A handover since `network` was read has erased the keys of `roster`.
-    if !has_keys && let Some(handover) = keys.load_pending_handover(network.get_config())? {
-        let next_version = handover.roster.version;
-        return Ok((
-            CheckStatus::Warning,
-            format!(
-                "the keys are only for roster version {next_version}, whose handover is pending or \
-                 has just happened; check again"
-            ),
-        ));
-    }
     ensure!(
-        has_keys,
+        keys.load_roster_keys(roster)?.is_some(),
         "{directory} holds no share or signing key for roster version {version}; a reshare \
          repairs that"
     );
