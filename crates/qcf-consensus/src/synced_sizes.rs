@@ -18,7 +18,7 @@ const FILE_NAME: &str = "synced-sizes";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SyncedSizes {
-    /// The partition that was synced last.
+    /// The last synced partition of an engine with a signer.
     pub(crate) partition: String,
     /// The bytes of entries in the file of each of its unpruned views.
     pub(crate) sizes: BTreeMap<u64, u64>,

@@ -36,6 +36,8 @@ pub(crate) const PAGE_PAYLOAD_SIZE: usize = PAGE_SIZE - 2 * SLOT_SIZE;
 /// The magic, the layout version and the blob version. Their checksum and zeros follow.
 const HEADER_PREFIX: &[u8; 8] = b"CWIK\x00\x01\x00\x00";
 const PARTITION_PREFIX: &str = "v1-epoch-";
+/// Names the partition of an engine without a signer.
+pub(crate) const FOLLOWER_SUFFIX: &str = "-follower";
 /// Names the directory beside a partition that has an empty file for each view with lost votes.
 const LOST_VIEWS_SUFFIX: &str = "-lost";
 /// Every release locks this file of the journal's directory.
@@ -85,26 +87,35 @@ impl JournalLock {
 /// Returns the damaged files in `directory`. It changes nothing, so it may run beside the server.
 pub fn find_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
     let damaged = inspect_files(directory)?.into_iter().map(|(damage, _)| damage);
-    Ok(merge_damage(find_missing_writes(directory)?, damaged))
+    Ok(merge_damage(find_missing_writes(directory, &SyncedSizes::load(directory))?, damaged))
 }
 
 /// Repairs the damaged files in `directory`, and returns them. No engine may be using it.
 pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
-    let (damaged, shortened) = (inspect_files(directory)?, find_missing_writes(directory)?);
+    let damaged = inspect_files(directory)?;
+    let shortened = report_missing_writes(directory, &mut SyncedSizes::load(directory))?;
     damaged.iter().try_for_each(|(damage, content)| write_repair(damage, content))?;
+    Ok(merge_damage(shortened, damaged.into_iter().map(|(damage, _)| damage)))
+}
+
+/// Records the view of each file that holds less than `record` shows as lost, and returns those files.
+pub(crate) fn report_missing_writes(
+    directory: &Path,
+    record: &mut SyncedSizes,
+) -> Result<Vec<Damage>, JournalError> {
+    let shortened = find_missing_writes(directory, record)?;
     if !shortened.is_empty() {
         for damage in &shortened {
             report_lost_view(damage).map_err(to_io_error(&damage.path))?;
         }
         // An operator who deletes the lost views must not get them back.
-        let mut record = SyncedSizes::load(directory);
         for (view, size) in &mut record.sizes {
             let path = directory.join(&record.partition).join(format!("{view:016x}"));
             *size = measure_file(&path)?.min(*size);
         }
         record.save(directory).map_err(to_io_error(directory))?;
     }
-    Ok(merge_damage(shortened, damaged.into_iter().map(|(damage, _)| damage)))
+    Ok(shortened)
 }
 
 /// Returns the bytes of entries that the engine would replay from the file at `path`, once repaired.
@@ -130,7 +141,7 @@ pub(crate) fn repair_file(path: &Path) -> Result<(), JournalError> {
 /// A server that has lost its keys follows on a journal of its own, because the engine panics when
 /// it replays a vote and has no signer.
 pub(crate) fn get_partition(epoch: u64, has_signer: bool) -> String {
-    format!("{PARTITION_PREFIX}{epoch}{}", if has_signer { "" } else { "-follower" })
+    format!("{PARTITION_PREFIX}{epoch}{}", if has_signer { "" } else { FOLLOWER_SUFFIX })
 }
 
 /// Returns the partition whose file names are the views of `partition` with lost votes.
@@ -146,8 +157,11 @@ pub(crate) fn create_header() -> Vec<u8> {
 }
 
 /// Returns the files that are missing, or hold less than was synced.
-fn find_missing_writes(directory: &Path) -> Result<Vec<Damage>, JournalError> {
-    let SyncedSizes { partition, sizes } = SyncedSizes::load(directory);
+fn find_missing_writes(
+    directory: &Path,
+    record: &SyncedSizes,
+) -> Result<Vec<Damage>, JournalError> {
+    let SyncedSizes { partition, sizes } = record;
     // A record from before a power loss may name an epoch whose journal the engine has removed.
     let (partition, mut shortened) = (directory.join(partition), Vec::new());
     let is_later = |path: &PathBuf| parse_epoch(path) > parse_epoch(&partition);
@@ -155,7 +169,7 @@ fn find_missing_writes(directory: &Path) -> Result<Vec<Damage>, JournalError> {
         return Ok(shortened);
     }
     // The engine reports a partition that is no directory.
-    for (view, size) in sizes.into_iter().filter(|_| !partition.is_file()) {
+    for (&view, &size) in sizes.iter().filter(|_| !partition.is_file()) {
         let path = partition.join(format!("{view:016x}"));
         if measure_file(&path)? < size {
             shortened.push(Damage { path, view, is_correctable: false });

@@ -172,6 +172,33 @@ fn missing_or_truncated_file_loses_its_view_when_the_record_exceeds_a_page() {
     assert_eq!(find_damage(directory.path()).unwrap(), []);
 }
 
+#[test]
+fn missing_file_loses_its_view_at_a_start_after_a_run_without_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
+    let path = get_journal_file(directory.path());
+    let content = fs::read(&path).unwrap();
+    write_partition_files(directory.path(), "v1-epoch-0-follower", 1..=1, &content);
+    fs::remove_file(&path).unwrap();
+    let expected = [Damage { path, view: 1, is_correctable: false }];
+    assert_eq!(repair_damage(directory.path()).unwrap(), expected);
+    assert_eq!(run_engine(directory.path(), 2), Ok(vec![]));
+}
+
+/// No `repair_damage` precedes the engine that starts once missing keys have become readable.
+#[test]
+fn missing_file_or_partition_loses_its_view_at_the_start_of_an_engine() {
+    for is_partition_removed in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
+        fs::remove_file(get_journal_file(directory.path())).unwrap();
+        if is_partition_removed {
+            fs::remove_dir(directory.path().join("v1-epoch-0")).unwrap();
+        }
+        assert_eq!(run_engine(directory.path(), 2), Ok(vec![]), "{is_partition_removed}");
+    }
+}
+
 /// A power loss can leave the record as it was two changes ago.
 #[test]
 fn record_of_a_removed_epoch_loses_no_view() {
@@ -388,10 +415,19 @@ fn get_journal_file(directory: &Path) -> PathBuf {
 
 /// Writes `content`, which includes the header, as the file of each of `views`, and syncs it.
 fn write_synced_files(directory: &Path, views: std::ops::RangeInclusive<u64>, content: &[u8]) {
+    write_partition_files(directory, "v1-epoch-0", views, content);
+}
+
+fn write_partition_files(
+    directory: &Path,
+    partition: &str,
+    views: std::ops::RangeInclusive<u64>,
+    content: &[u8],
+) {
     let lock = JournalLock::try_acquire(directory).unwrap().unwrap();
     let write_files = async |context: ProcessContext| {
         for name in views.map(u64::to_be_bytes) {
-            let (blob, _) = context.open("v1-epoch-0", &name).await.unwrap();
+            let (blob, _) = context.open(partition, &name).await.unwrap();
             blob.write_at(0, content[PAGE_SIZE..].to_vec(), Default::default()).await.unwrap();
             blob.sync().await.unwrap();
         }

@@ -15,8 +15,8 @@ use commonware_runtime::Error;
 use crate::{
     synced_sizes::SyncedSizes,
     vote_journal::{
-        Damage, PAGE_SIZE, create_header, measure_file, parse_view, read_file, repair_file,
-        report_lost_view,
+        Damage, FOLLOWER_SUFFIX, PAGE_SIZE, create_header, measure_file, parse_view, read_file,
+        repair_file, report_lost_view, report_missing_writes,
     },
 };
 
@@ -106,7 +106,12 @@ impl JournalFiles {
         }
     }
 
-    pub fn list_names(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+    /// First records the views of missing files as lost, since an engine opens only the listed files.
+    pub fn list_names(&mut self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        if self.synced_sizes.partition == partition {
+            report_missing_writes(&self.directory, &mut self.synced_sizes)
+                .map_err(io::Error::other)?;
+        }
         let entries = match fs::read_dir(self.directory.join(partition)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Err(Error::PartitionMissing(partition.into()));
@@ -199,6 +204,8 @@ impl JournalFiles {
     /// process. Only a file that `is_synced` may raise the recorded size.
     fn check_size(&mut self, path: &Path, is_synced: bool) -> io::Result<()> {
         let partition = path.parent().and_then(Path::file_name).and_then(|it| it.to_str());
+        // A follower's partition has no votes, and its sizes would replace those of the one that has.
+        let partition = partition.filter(|name| !name.ends_with(FOLLOWER_SUFFIX));
         let Some((partition, view)) = partition.zip(parse_view(path)) else { return Ok(()) };
         let size = measure_file(path).map_err(io::Error::other)?;
         let has_shrunk = size < self.synced_sizes.get_size(partition, view);
