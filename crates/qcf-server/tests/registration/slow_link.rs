@@ -18,7 +18,7 @@ use qcf_client::{
     transport::{OperationContext, Transport, TransportError, TransportResponse},
 };
 use qcf_mail::proof::MAX_PROOF_BYTES;
-use qcf_protocol::{Descriptor, EpochRange, Request, Response};
+use qcf_protocol::{Descriptor, EpochRange, Request, Response, registration::Step};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::Mutex,
@@ -43,6 +43,8 @@ struct SlowLink {
     /// Whether server 0 answers only its first poll, and servers 4 to 6 answer each with useless bytes.
     has_liars: bool,
     first_server_poll_count: AtomicUsize,
+    /// How long each upload of the email keeps the link busy.
+    upload_time: Duration,
 }
 
 impl SlowLink {
@@ -87,6 +89,12 @@ impl Transport for SlowLink {
             }
             _ => {}
         }
+        if matches!(request, Request::Registration(it) if matches!(it.step, Step::RedeemEmail(_))) {
+            for _ in 0..self.upload_time.as_secs() * 2 {
+                sleep(Duration::from_millis(500)).await;
+                context.get_meter().record_read(SEGMENT_BYTES);
+            }
+        }
         let (fixture, servers) = (self.fixture.clone(), self.servers.clone());
         let (server, request) = (server.clone(), request.clone());
         let answer = move || servers.block_on(fixture.answer_request(&server, &request));
@@ -97,7 +105,11 @@ impl Transport for SlowLink {
 }
 
 /// Returns the downloaded bytes and the duration of a registration whose email arrives after `mail_delay`.
-fn register_on_slow_link(mail_delay: Duration, has_liars: bool) -> (usize, Duration) {
+fn register_on_slow_link(
+    mail_delay: Duration,
+    has_liars: bool,
+    upload_time: Duration,
+) -> (usize, Duration) {
     let servers = Runtime::new().unwrap();
     let fixture = servers.block_on(Fixture::start(if has_liars { 13 } else { 4 }));
     let link = Arc::new(SlowLink {
@@ -107,6 +119,7 @@ fn register_on_slow_link(mail_delay: Duration, has_liars: bool) -> (usize, Durat
         byte_count: AtomicUsize::new(0),
         has_liars,
         first_server_poll_count: AtomicUsize::new(0),
+        upload_time,
     });
     let on_event = |event| {
         let Event::SendEmail(email) = event else { return };
@@ -126,7 +139,7 @@ fn register_on_slow_link(mail_delay: Duration, has_liars: bool) -> (usize, Durat
         let (operation, start) = (core.start_operation(), Instant::now());
         let (address, options) = (get_reporter(), RegisterOptions::default());
         let result = operation.register(&address, Proof::Email, &options, on_event).await;
-        fixture.assert_keys(&result.unwrap());
+        fixture.assert_keys(&result.expect("the registration has failed"));
         (link.byte_count.load(SeqCst), start.elapsed())
     })
 }
@@ -135,14 +148,26 @@ fn register_on_slow_link(mail_delay: Duration, has_liars: bool) -> (usize, Durat
 fn largest_email_is_downloaded_once_and_registers() {
     // The email arrives before the first polls, or between later ones.
     for mail_delay in [Duration::ZERO, Duration::from_secs(20)] {
-        let (byte_count, _) = register_on_slow_link(mail_delay, false);
+        let (byte_count, _) = register_on_slow_link(mail_delay, false, Duration::ZERO);
         assert!(byte_count < MAX_PROOF_BYTES * 3 / 2, "{byte_count} bytes with {mail_delay:?}");
     }
 }
 
 #[test]
 fn liars_that_keep_the_link_busy_delay_the_other_polls_by_two_minutes() {
-    let (_, duration) = register_on_slow_link(Duration::from_secs(20), true);
+    let (_, duration) = register_on_slow_link(Duration::from_secs(20), true, Duration::ZERO);
     // The email itself takes 107 s.
     assert!(duration < Duration::from_secs(330), "{duration:?}");
+}
+
+#[test]
+fn uploads_that_keep_the_link_busy_for_four_minutes_register() {
+    register_on_slow_link(Duration::ZERO, false, Duration::from_secs(240));
+}
+
+/// journal/bug-reload-2.md
+#[test]
+#[should_panic(expected = "the registration has failed: NoQuorum")]
+fn uploads_that_keep_the_link_busy_for_seven_minutes_register() {
+    register_on_slow_link(Duration::ZERO, false, Duration::from_secs(420));
 }
