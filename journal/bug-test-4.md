@@ -19,7 +19,17 @@ and the generator was 11 ms late at p99. The failing run had a load of over 100,
 With 40 servers, the last two gaps began with `exhaust`, at a load of about three times the cores. That proves nothing either way, and one machine cannot run that trace with cores to spare.
 With 16, later traces were not worse at p99. Their longest gaps lay in the stage of `invalid_block`, as on [40 machines](hostile-modes.md), and were 0.5 s longer than the first trace's.
 
-**Not traced.** Why that stage is slower in a later trace, and whether the growth with 40 servers remains on separate machines.
+The run with 16 servers was repeated without other work, on the disk at cceb0ea and in a tmpfs at 7d0d2c0. No trace had a violation.
+
+| Files | Host load | Median interval of blocks from 20 to 40 s, ms | Longest gap from 5 to 20 s, s | Faulty leaders in a row in that gap |
+|---|---|---|---|---|
+| One disk for all | 8 to 29 | 164; 215; 192; 205 | 0.77; 0.82; 0.78; 1.38 | 1; 1; 1; 2 |
+| A tmpfs | 3 to 21 | 141; 141; 140 | 1.31; 1.33; 0.79 | 2; 2; 1 |
+
+**Causes.** The longest gap of `invalid_block` is 0.6 s for each faulty leader that the draw puts in a row, in a first trace as in a later one.
+Later traces had slower views only when all servers shared one disk. In the tmpfs the third trace used a fifth to a half more CPU time in servers, relays and mixes alike, and its median `submit` took 0.79 s against 0.69 s.
+
+**Not measured.** Which writes slow the shared disk, why that CPU time rose, and 40 servers on separate machines.
 
 ## 500 sends a second with 40 servers
 

@@ -102,7 +102,7 @@ Seed 13 was aborted to replace the machine.
   views in that stage then took 170 to 330 ms.
 - **A starved honest server is a 14th fault.** With seeds 11 and 12, the hypervisor took 1.7 of one machine's 4
   cores. Its cores were 1.8 busy before any fault. Any later run should read the steal time first.
-- **Not traced: the first 15 s of a later trace.** With seeds 22 and 23, the longest gap lies in the stage of
+- **The first 15 s of a later trace** were not traced on these machines; [test-4](bug-test-4.md) has the causes on one. With seeds 22 and 23, the longest gap lies in the stage of
   `invalid_block`, where honest views failed between those of faulty leaders, and the last server committed 400 ms after
   the first. A fourth trace, `leader-crash`, had the same lag and lost a view at 3.5 s, before any fault, and the first trace
   did not. We first blamed the previous trace's dump. At 7 servers, two that had run `exhaust` still blocked four honest

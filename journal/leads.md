@@ -158,6 +158,8 @@ All are from reading, or were seen once.
 - An upload's last attempt is never cancelled, so calls of different ages may still use three connections.
 - A lost view in a follower's journal may end the detection of a restore in the next run with keys.
 - A resend's second question does not check whether its entry was deleted. An mbox with two byte order marks gives no codes beyond 4 MiB. A `votes/network-id` of over 1 MiB stops every start.
+- Closing an unsynced vote file of the previous epoch may replace the current epoch's `synced-sizes`.
+- A proxy that hung after its first connection once gave an error that half blames the relay.
 - A registration whose twin finishes before they have shared the codes waits for codes until its timeout.
 - A proof of 200 kB with 40 servers at 32 kbit/s was not run to its end, nor one with 13 lying intakes.
 - Lying intakes' tokens offset honest refusals, so polls may stay paused for longer than pacer-3 says.

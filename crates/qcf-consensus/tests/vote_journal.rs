@@ -199,6 +199,23 @@ fn missing_file_or_partition_loses_its_view_at_the_start_of_an_engine() {
     }
 }
 
+#[test]
+fn missing_file_loses_its_view_if_the_record_was_unreadable_at_the_start() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
+    let record_path = directory.path().join("synced-sizes");
+    let record = fs::read(&record_path).unwrap();
+    fs::write(&record_path, "").unwrap();
+    fs::remove_file(get_journal_file(directory.path())).unwrap();
+    let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
+    let list_files = async |context: ProcessContext| {
+        fs::write(&record_path, record).unwrap();
+        context.scan("v1-epoch-0").await.unwrap();
+        assert_eq!(context.scan("v1-epoch-0-lost").await.unwrap_or_default(), [1u64.to_be_bytes()]);
+    };
+    ProcessContext::run(&lock, list_files).unwrap();
+}
+
 /// A power loss can leave the record as it was two changes ago.
 #[test]
 fn record_of_a_removed_epoch_loses_no_view() {

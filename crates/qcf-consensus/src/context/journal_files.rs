@@ -108,6 +108,10 @@ impl JournalFiles {
 
     /// First records the views of missing files as lost, since an engine opens only the listed files.
     pub fn list_names(&mut self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        // A read error at the start may have been transient.
+        if self.synced_sizes.partition.is_empty() {
+            self.synced_sizes = SyncedSizes::load(&self.directory);
+        }
         if self.synced_sizes.partition == partition {
             report_missing_writes(&self.directory, &mut self.synced_sizes)
                 .map_err(io::Error::other)?;
