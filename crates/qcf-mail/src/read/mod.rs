@@ -56,7 +56,7 @@ pub fn read_codes(mut reader: impl BufRead) -> io::Result<BTreeSet<Code>> {
 /// Returns the codes in one message, in any of its MIME parts, or in plain text.
 pub fn extract_codes_from_message(bytes: &[u8]) -> BTreeSet<Code> {
     let mut codes = BTreeSet::new();
-    collect_codes(remove_byte_order_mark(bytes), MAX_NESTING_DEPTH, &mut codes);
+    collect_codes(remove_byte_order_marks(bytes), MAX_NESTING_DEPTH, &mut codes);
     codes
 }
 
@@ -113,15 +113,17 @@ fn convert_cr_line_endings(chunk: &mut [u8]) {
     text_bytes.filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
 }
 
-/// Omits a byte order mark and the zero bytes, so that an ASCII `line` is the same in UTF-8 and UTF-16.
+/// Omits byte order marks and the zero bytes, so that an ASCII `line` is the same in UTF-8 and UTF-16.
 fn iterate_text_bytes(line: &[u8]) -> impl Iterator<Item = u8> {
-    let line = match line {
-        [0xff, 0xfe, rest @ ..] | [0xfe, 0xff, rest @ ..] => rest,
-        _ => remove_byte_order_mark(line),
-    };
-    line.iter().copied().filter(|byte| *byte != 0)
+    remove_byte_order_marks(line).iter().copied().filter(|byte| *byte != 0)
 }
 
-fn remove_byte_order_mark(bytes: &[u8]) -> &[u8] {
-    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
+/// A converter keeps the byte order mark of its input, and may add its own.
+fn remove_byte_order_marks(mut bytes: &[u8]) -> &[u8] {
+    while let [0xef, 0xbb, 0xbf, rest @ ..] | [0xff, 0xfe, rest @ ..] | [0xfe, 0xff, rest @ ..] =
+        bytes
+    {
+        bytes = rest;
+    }
+    bytes
 }

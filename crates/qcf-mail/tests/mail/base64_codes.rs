@@ -74,6 +74,28 @@ fn utf16_mbox_is_read_beyond_the_size_limit_of_a_message() {
     }
 }
 
+/// A converter keeps the byte order mark of its input, and may add its own.
+#[test]
+fn mbox_with_two_byte_order_marks_is_read_beyond_the_size_limit_of_a_message() {
+    let older_mail = format!("From qcf\n\n{}", "no code, only text\n".repeat(1000));
+    let older_mails = older_mail.repeat(MAX_MESSAGE_BYTES / older_mail.len() + 1);
+    let mbox = format!("\u{feff}\u{feff}{older_mails}From qcf\n{}", build_encoded_mail(0));
+    let files: [Vec<u8>; 3] = [
+        mbox.bytes().collect(),
+        mbox.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        mbox.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+    ];
+    let code_lists = files.map(|file| Vec::from_iter(read_codes(&file[..]).unwrap()));
+    assert_eq!(code_lists, [[build_code(0)]; 3]);
+}
+
+#[test]
+fn base64_text_after_two_byte_order_marks_is_read() {
+    let text = BASE64_MIME.encode(build_code(0).to_text().as_bytes());
+    let file = format!("\u{feff}\u{feff}{text}");
+    assert_eq!(read_codes(file.as_bytes()).unwrap(), [build_code(0)].into());
+}
+
 #[test]
 fn codes_in_base64_are_found_at_every_line_width() {
     let encoded = BASE64.encode(&build_challenge(0));
