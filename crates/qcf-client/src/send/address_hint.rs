@@ -22,6 +22,9 @@ const COMMON_TOP_LEVEL_DOMAINS: [&str; 6] = ["com", "org", "net", "edu", "gov", 
 /// The real top-level domains of three or more letters that are one edit from a common one.
 const SIMILAR_TOP_LEVEL_DOMAINS: &str =
     "bet bom cam goo gop got mom mov nec new next ntt ong pet vet";
+/// The top-level domains for tests and private networks, which the Public Suffix List omits.
+const RESERVED_TOP_LEVEL_DOMAINS: [&str; 6] =
+    ["example", "test", "invalid", "localhost", "local", "internal"];
 
 /// Why an address is probably not the one that the user means. `Display` is a sentence for her.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,6 +92,25 @@ fn find_hint(address: &Address, parameters: &Parameters) -> Option<AddressHint> 
             let suggested_domain = suggest_domain(&domain, &listed_domains)?;
             Some(AddressHint::DomainTypo { suggested_domain })
         })
+        .or_else(|| {
+            (has_trailing_word(address.get_domain()) && !listed_domains.contains(&domain))
+                .then_some(AddressHint::AdjoiningText)
+        })
+}
+
+/// Returns whether `domain` has an unknown top-level domain, and starts with a whole domain. The first
+/// condition alone would also hold under a top-level domain that is newer than the Public Suffix List.
+fn has_trailing_word(domain: &str) -> bool {
+    let is_whole_domain = |text: &str| {
+        text.rsplit_once('.').is_some_and(|(_, top_level)| {
+            RESERVED_TOP_LEVEL_DOMAINS.contains(&top_level)
+                || psl::suffix(text.as_bytes()).is_some_and(|suffix| suffix.is_known())
+        })
+    };
+    let top_level = domain.rsplit('.').next().unwrap_or_default();
+    !is_whole_domain(domain)
+        && (domain.match_indices('.').any(|(index, _)| is_whole_domain(&domain[..index]))
+            || COMMON_TOP_LEVEL_DOMAINS.iter().any(|common| top_level.starts_with(common)))
 }
 
 /// Chinese and Japanese put no space around an address, and their full stop counts as a dot. A quote
@@ -228,6 +250,30 @@ mod tests {
         }
         let expected = AddressHint::DomainTypo { suggested_domain: "firm.com".to_owned() };
         assert_eq!(find_hint_for("ada@firm.cóm"), Some(expected));
+    }
+
+    #[test]
+    fn ascii_word_after_a_whole_domain_gets_a_hint() {
+        let addresses = "ada@paper.com.Thanks ada@paper。com。Thanks ada@paper.de.Danke ada@paper.co.uk.Hi \
+            ada@news.example.Thanks ada@münchen.de.Grüße ada@paper.com.Thanks.Bye ada@paper.comThanks";
+        for address in addresses.split_whitespace() {
+            assert_eq!(find_hint_for(address), Some(AddressHint::AdjoiningText), "{address}");
+        }
+        let expected = AddressHint::DomainTypo { suggested_domain: "mail.news.com".to_owned() };
+        assert_eq!(find_hint_for("ada@mail.news.con"), Some(expected));
+    }
+
+    #[test]
+    fn subdomain_that_is_also_a_top_level_domain_gets_no_hint() {
+        let domains = "paper.com.au paper.co.za paper.com.np paper.com.bd paper.co.ck mail.gov.scot \
+            mail.gov.wales uni.edu.krd mail.net.berlin mail.news.example mail.news.test mail.news.internal \
+            paper。com。cn firm.company firm.network firm.organic firm.future mail.firm-name.future";
+        for domain in domains.split_whitespace() {
+            assert_eq!(find_hint_for(&format!("ada@{domain}")), None, "{domain}");
+        }
+        let parameters =
+            Parameters { dkim_domains: ["mail.news.lan".to_owned()].into(), ..Parameters::new(1) };
+        assert_eq!(find_hint(&Address::parse("ada@mail.news.lan").unwrap(), &parameters), None);
     }
 
     #[test]
