@@ -14,3 +14,4 @@ The test's proxy drops only at a full read of 8,192 bytes, which was suspected t
 **Cost.** If the last one ends without progress, the link stays blocked until it is idle and a probe passes. A blocked link that keeps failing now and then may open only once its backlog has moved.
 
 **Test.** `link_stays_blocked_until_every_stalled_transfer_has_moved` and `transfer_that_has_blocked_the_link_does_not_open_it_while_another_fails` in `qcf-mix`.
+Both were seen failing with the rule of chain-1 restored. With the first fix restored, the second fails and the first passes.
