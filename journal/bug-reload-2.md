@@ -1,12 +1,18 @@
-# reload-2: at 32 kbit/s, repeated stalls still fail a large proof's upload (open)
+# reload-2: at 32 kbit/s, repeated stalls failed a large proof's upload
 
 **Found by** a model-run test of the fix for [handover-3](bug-handover-3.md), on 8382101.
 
-**How it shows.** With a proof of 200 kB and 4 servers, three stalls of 10 s, 80 s apart, failed 2 of 2 registrations, and five or more failed 8 of 8. The error named healthy servers, or the relay.
-With one or two stalls 3 of 3 succeeded, and so did proofs of 100 and 150 kB with five stalls, in one run each.
+**How it showed.** With a proof of 200 kB and 4 servers, three stalls of 10 s, 80 s apart, failed 2 of 2 registrations, and five or more failed 8 of 8. The error named healthy servers, or the relay.
 
-**Cause**, by reading. Each stall repeats the whole body beside an upload that has resumed, which halves the useful rate. All attempts of a call share 5 minutes of link time, after which its server counts as silent.
+**Cause.** Each stall repeats the whole body beside an upload that has resumed, which halves the useful rate, and each upload waits for the earlier ones.
+All attempts of a call shared 5 minutes of link time, after which its server counted as silent.
 
-**Left to try.** Cancel the copy that has sent fewer bytes when a stalled upload resumes, or let the link time grow with the acknowledged bytes. No fix has been tried.
+**Fix.** The upload of an email has 15 minutes of link time. On real processes, both clients with three stalls then registered in 500 s.
+Both with five stalls had their quorum of tokens at 509 s, and were still running when the script ended at 520 s.
 
-**Test.** `uploads_that_keep_the_link_busy_for_seven_minutes_register` in `qcf-server` is expected to fail. It shows the limit on link time, without stalls, and passes with four minutes.
+**Other option.** Cancelling the copy that has sent less would save bytes. It was not tried: it changes the failover of every call, and a slower link would still meet the limit.
+
+**Cost.** Faulty servers or a relay that keep the link busy can delay the error for silent servers by 15 minutes instead of 5. On an idle link it still comes after 12 s.
+A silent server still gives up its turn after 5 minutes at most. Bodies are still uploaded twice after a stall.
+
+**Tests.** In `qcf-server`: `uploads_that_keep_the_link_busy_for_seven_minutes_register`, which was seen to fail without the fix, and `unanswered_uploads_on_a_busy_link_fail_within_twenty_minutes` for the bound.

@@ -70,7 +70,7 @@ impl Session<'_> {
         step: Step,
         permits: Permits<'_>,
     ) -> Option<RegistrationResponse> {
-        let is_poll = step.is_poll();
+        let (is_poll, start) = (step.is_poll(), self.start_call_stopwatch(&step));
         let request = RegistrationRequest {
             epoch: self.network.get_config().epoch,
             claim: self.claim.clone(),
@@ -89,7 +89,7 @@ impl Session<'_> {
         };
         let result = tokio::select! {
             biased;
-            result = self.run_with_timeout(is_poll, get_timeout, call) => result,
+            result = self.run_with_timeout(start, is_poll, get_timeout, call) => result,
             result = release_permits => result,
         };
         match result? {
@@ -250,7 +250,7 @@ impl Session<'_> {
     async fn call_until_answered(&self, index: ServerIndex, step: Step) -> RegistrationResponse {
         self.edit_server(index, |it| (it.status, it.failed_attempt_count) = (Status::Preparing, 0));
         let mut permits = self.acquire_permits(index, &step).await;
-        let stopwatch = self.operation.start_stopwatch();
+        let stopwatch = self.start_call_stopwatch(&step);
         self.edit_server(index, |server| server.status = Status::Calling(stopwatch));
         let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
         loop {

@@ -187,7 +187,8 @@ impl<'a> Session<'a> {
             // Without link time, so that checkpoints take no bandwidth from a long upload.
             let uses_email = self.state.borrow().uses_email;
             let get_interval = || self.operation.get_delay(REFRESH_INTERVAL);
-            self.run_with_timeout(uses_email, get_interval, is_proven).await;
+            let start = self.operation.start_stopwatch();
+            self.run_with_timeout(start, uses_email, get_interval, is_proven).await;
             let stopwatch = self.operation.start_stopwatch();
             let fresh = match self.operation.get_fresh_checkpoint().await {
                 // It may have waited behind an email. The supervisor's deadline bounds the retries.

@@ -26,6 +26,9 @@ const MAX_TRIAL_COUNT: usize = 2;
 const MAX_TURN_WAIT: Duration = Duration::from_secs(120);
 /// Bounds what a relay gains by trickling, like the limit on link time.
 const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(5 * 60);
+/// After a stall, two connections may carry the same emails at half the rate, and each email waits for
+/// the earlier ones. Four of the largest then take 9 minutes at 32 kbit/s.
+const MAX_UPLOAD_LINK_TIME: Duration = Duration::from_secs(15 * 60);
 
 pub(super) struct CallWindow {
     polls: Semaphore,
@@ -80,27 +83,37 @@ impl Session<'_> {
         }
     }
 
-    /// Returns `None` if `get_duration()` passes before `future` ends, link time aside.
+    /// Starts the stopwatch for the timeout of a call with `step`.
+    pub fn start_call_stopwatch(&self, step: &Step) -> Stopwatch {
+        let stopwatch = self.operation.start_stopwatch();
+        match step {
+            Step::RedeemEmail(_) => stopwatch.with_max_link_time(MAX_UPLOAD_LINK_TIME),
+            _ => stopwatch,
+        }
+    }
+
+    /// Returns `None` if `get_duration()` passes on `start` before `future` ends, link time aside.
     ///
     /// Bytes earn less link time than they take if other traffic shares the slowest link. So if
     /// `may_wait_for_email`, the timeout starts again whenever a quarter of it was link time.
     pub async fn run_with_timeout<T>(
         &self,
+        start: Stopwatch,
         may_wait_for_email: bool,
         get_duration: impl Fn() -> Duration,
         future: impl Future<Output = T>,
     ) -> Option<T> {
         let (operation, mut future) = (self.operation, pin!(future));
-        let total = operation.start_stopwatch();
+        let mut stopwatch = start;
         loop {
-            let stopwatch = operation.start_stopwatch();
             let output = operation.run_with_timeout(stopwatch, &get_duration, &mut future).await;
             if output.is_some()
                 || !(may_wait_for_email && self.was_link_busy(stopwatch))
-                || total.get_elapsed_time() > MAX_DOWNLOAD_TIME
+                || start.get_elapsed_time() > MAX_DOWNLOAD_TIME
             {
                 return output;
             }
+            stopwatch = operation.start_stopwatch();
         }
     }
 

@@ -62,12 +62,12 @@ impl Conditions {
     }
 
     pub fn start_stopwatch(&self) -> Stopwatch {
-        Stopwatch { start: self.now, link_time: self.link_time }
+        Stopwatch { start: self.now, link_time: self.link_time, max_link_time: MAX_LINK_TIME }
     }
 
     /// Returns when `duration` will have passed on `stopwatch`, if no more link time accrues.
     pub fn get_expiry(&self, stopwatch: Stopwatch, duration: Duration) -> Instant {
         let link_time = self.link_time.saturating_sub(stopwatch.link_time);
-        stopwatch.start + duration + link_time.min(MAX_LINK_TIME + self.suspended_time)
+        stopwatch.start + duration + link_time.min(stopwatch.max_link_time + self.suspended_time)
     }
 }

@@ -16,7 +16,7 @@ use crate::retry::Backoff;
 /// The overall deadline of a call whose work has no fixed size: a fetch without a time budget, the
 /// outbox, and a registration beyond its wait for mail. It allows a full page queue window at 2.4 Mbit/s.
 pub const MAX_CALL_DURATION: Duration = Duration::from_secs(15 * 60);
-/// Link time extends one timeout by this much at most, whatever a relay sends.
+/// By default, link time extends one timeout by this much at most, whatever a relay sends.
 pub(super) const MAX_LINK_TIME: Duration = Duration::from_secs(5 * 60);
 
 /// How long a client waits on a fast link, and how many servers it asks at once. A slower link
@@ -40,6 +40,7 @@ pub struct RoundTrips(pub u32);
 pub struct Stopwatch {
     pub(super) start: Instant,
     pub(super) link_time: Duration,
+    pub(super) max_link_time: Duration,
 }
 
 impl Default for Timing {
@@ -55,6 +56,11 @@ impl Default for Timing {
 }
 
 impl Stopwatch {
+    /// Returns this stopwatch with `max_link_time` as the limit on what link time adds to its timeouts.
+    pub fn with_max_link_time(self, max_link_time: Duration) -> Self {
+        Self { max_link_time, ..self }
+    }
+
     /// Returns the time since the start, link time included.
     pub fn get_elapsed_time(&self) -> Duration {
         self.start.elapsed()

@@ -14,7 +14,7 @@ use std::{
 use async_trait::async_trait;
 use qcf_client::{
     Core, Timing,
-    register::{Event, Proof, Register, RegisterOptions},
+    register::{Event, Proof, Register, RegisterError, RegisterOptions},
     transport::{OperationContext, Transport, TransportError, TransportResponse},
 };
 use qcf_mail::proof::MAX_PROOF_BYTES;
@@ -110,6 +110,15 @@ fn register_on_slow_link(
     has_liars: bool,
     upload_time: Duration,
 ) -> (usize, Duration) {
+    let (result, duration) = try_register_on_slow_link(mail_delay, has_liars, upload_time);
+    (result.expect("the registration has failed"), duration)
+}
+
+fn try_register_on_slow_link(
+    mail_delay: Duration,
+    has_liars: bool,
+    upload_time: Duration,
+) -> (Result<usize, RegisterError>, Duration) {
     let servers = Runtime::new().unwrap();
     let fixture = servers.block_on(Fixture::start(if has_liars { 13 } else { 4 }));
     let link = Arc::new(SlowLink {
@@ -139,8 +148,8 @@ fn register_on_slow_link(
         let (operation, start) = (core.start_operation(), Instant::now());
         let (address, options) = (get_reporter(), RegisterOptions::default());
         let result = operation.register(&address, Proof::Email, &options, on_event).await;
-        fixture.assert_keys(&result.expect("the registration has failed"));
-        (link.byte_count.load(SeqCst), start.elapsed())
+        let result = result.inspect(|registered| fixture.assert_keys(registered));
+        (result.map(|_| link.byte_count.load(SeqCst)), start.elapsed())
     })
 }
 
@@ -165,9 +174,15 @@ fn uploads_that_keep_the_link_busy_for_four_minutes_register() {
     register_on_slow_link(Duration::ZERO, false, Duration::from_secs(240));
 }
 
-/// journal/bug-reload-2.md
 #[test]
-#[should_panic(expected = "the registration has failed: NoQuorum")]
 fn uploads_that_keep_the_link_busy_for_seven_minutes_register() {
     register_on_slow_link(Duration::ZERO, false, Duration::from_secs(420));
+}
+
+#[test]
+fn unanswered_uploads_on_a_busy_link_fail_within_twenty_minutes() {
+    let (result, duration) =
+        try_register_on_slow_link(Duration::ZERO, false, Duration::from_secs(86_400));
+    assert!(matches!(result, Err(RegisterError::NoQuorum { .. })), "{result:?}");
+    assert!(duration < Duration::from_secs(20 * 60), "{duration:?}");
 }
