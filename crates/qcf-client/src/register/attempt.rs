@@ -59,6 +59,14 @@ pub(super) struct Attempt {
     pub pending_notice: Option<PendingNotice>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum AttemptStatus {
+    /// It is stored or suspended.
+    Unfinished,
+    Registered,
+    Discarded,
+}
+
 /// What the servers have sent, unverified. On a slow link, a 30 s slice has time for one step, so
 /// the next slice must not repeat it.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -261,15 +269,24 @@ impl Attempt {
         profile.run_blocking(|profile| profile.write(add_codes)).await
     }
 
-    /// Returns whether the attempt of `claim` is neither stored nor suspended, and has not registered.
-    pub async fn is_discarded(profile: &Profile, claim: Claim) -> Result<bool, ProfileError> {
-        let is_kept = move |transaction: &Transaction| {
-            Ok(transaction.get::<Self>(&())?.is_some_and(|it| it.claim == claim)
+    pub async fn get_status(
+        profile: &Profile,
+        claim: Claim,
+    ) -> Result<AttemptStatus, ProfileError> {
+        let read_status = move |transaction: &Transaction| {
+            if transaction.get::<Self>(&())?.is_some_and(|it| it.claim == claim)
                 || transaction.get::<SuspendedAttempt>(&claim.device_key)?.is_some()
-                || (transaction.get::<Identity>(&())?)
-                    .is_some_and(|it| it.certificate.get_claim(&it.address) == claim))
+            {
+                return Ok(AttemptStatus::Unfinished);
+            }
+            Ok(match transaction.get::<Identity>(&())? {
+                Some(it) if it.certificate.get_claim(&it.address) == claim => {
+                    AttemptStatus::Registered
+                }
+                _ => AttemptStatus::Discarded,
+            })
         };
-        Ok(!profile.run_blocking(|profile| profile.read(is_kept)).await?)
+        profile.run_blocking(|profile| profile.read(read_status)).await
     }
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {

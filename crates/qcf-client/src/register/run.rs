@@ -118,7 +118,8 @@ async fn run_attempt(
         }
     };
     let claim = attempt.claim.clone();
-    let discard = OptionFuture::from(profile.map(|profile| wait_until_discarded(profile, &claim)));
+    let discard =
+        OptionFuture::from(profile.map(|profile| wait_until_discarded(profile, &claim, &state)));
     let register = async {
         let result = tokio::select! {
             biased;
@@ -261,6 +262,7 @@ async fn supervise(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::register::attempt::AttemptStatus;
     use crate::tests::{
         simulation::Simulation,
         user::{User, get_ada, get_bob},
@@ -282,7 +284,8 @@ mod tests {
                 let (first, second) =
                     tokio::try_join!(prepare(get_ada()), prepare(other_address.clone())).unwrap();
                 for claim in [first.claim.clone(), second.claim.clone()] {
-                    assert!(!Attempt::is_discarded(profile, claim).await.unwrap());
+                    let status = Attempt::get_status(profile, claim).await.unwrap();
+                    assert_eq!(status, AttemptStatus::Unfinished);
                 }
                 assert_eq!(first.claim == second.claim, other_address == get_ada());
             }

@@ -9,17 +9,20 @@ use qcf_protocol::{
 };
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
     Attempt,
+    attempt::AttemptStatus,
     state::{State, wait_until},
 };
 use crate::{Profile, ProfileError};
 
 /// How often a call looks for codes that another has stored.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a call waits for its own source after another call has finished its registration.
+const SOURCE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// Saves each change of the attempt, and takes the codes of other calls, until the registration is
 /// finished. `base` is the attempt as it was loaded. Returns false, and writes nothing more, once the
@@ -59,11 +62,22 @@ pub(super) async fn synchronize_attempt(
 }
 
 /// Returns once another call has discarded the attempt of `claim`, whose codes must then not work.
-pub(super) async fn wait_until_discarded(profile: &Profile, claim: &Claim) {
+/// Ends the wait for codes if another call has finished that attempt, which deletes the stored ones.
+pub(super) async fn wait_until_discarded(
+    profile: &Profile,
+    claim: &Claim,
+    state: &watch::Sender<State>,
+) {
+    let mut finish_time = None;
     loop {
         sleep(POLL_INTERVAL).await;
-        if let Ok(true) = Attempt::is_discarded(profile, claim.clone()).await {
-            return;
+        match Attempt::get_status(profile, claim.clone()).await {
+            Ok(AttemptStatus::Discarded) => return,
+            Ok(AttemptStatus::Registered) if !state.borrow().uses_email => {
+                let wait = finish_time.get_or_insert_with(Instant::now).elapsed();
+                state.send_modify(|state| state.is_source_exhausted |= wait >= SOURCE_GRACE_PERIOD);
+            }
+            _ => {}
         }
     }
 }

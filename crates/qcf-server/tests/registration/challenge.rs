@@ -287,6 +287,23 @@ async fn waiting_call_does_not_revive_a_discarded_registration() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn call_without_codes_ends_after_another_has_finished_its_registration() {
+    let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
+    let ((_sender, receiver), client) = (mpsc::unbounded_channel(), open_client(&fixture));
+    let (address, mut source) = (get_reporter(), PastedCodes(receiver));
+    let waiting = client.register(&address, Proof::Challenge(&mut source), &options, drop);
+    let mut waiting = Box::pin(waiting);
+    let codes = tokio::select! {
+        _ = &mut waiting => panic!("the call has ended without codes"),
+        codes = fixture.read_codes(4) => codes,
+    };
+    // `waiting` is not polled meanwhile, so it reads none of the codes.
+    fixture.assert_keys(&resume(&fixture, codes, options.clone()).await.unwrap());
+    let result = timeout(Duration::from_secs(60), waiting).await.expect("the call still waits");
+    assert!(matches!(result, Err(Error::Register(RegisterError::Replaced))), "{:?}", result.err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn mistyped_address_discards_no_code() {
     let (fixture, options) = (Fixture::start(4).await, RegisterOptions::default());
     get_code_counts(resume(&fixture, [], options.clone()).await);
