@@ -45,9 +45,14 @@ impl Emails {
     }
 
     /// Returns the emails that are probably true, so that any other is probably a copy. Each token and
-    /// each further copy offsets one refusal, so a false refusal costs one download at most.
+    /// each further copy offsets one refusal, so a false refusal costs one download at most. Tokens may be
+    /// false too, so each refusal does cause one download.
     pub fn list_plausible(&self) -> impl Iterator<Item = &Candidate> {
-        self.list_viable().filter(|it| it.count_excess_refusals() < it.copy_count.max(1))
+        let download_count: usize = self.candidates.iter().map(|it| it.copy_count.max(1)).sum();
+        self.list_viable().filter(move |it| {
+            it.count_excess_refusals() < it.copy_count.max(1)
+                && it.refusing_servers.len() < download_count
+        })
     }
 
     /// Returns the reason for each email that an honest server has refused.
@@ -114,4 +119,26 @@ impl Candidate {
 pub(super) fn find_most_common(reasons: impl Iterator<Item = ProofError>) -> Option<ProofError> {
     let reasons: Vec<_> = reasons.collect();
     reasons.iter().copied().max_by_key(|reason| reasons.iter().filter(|it| *it == reason).count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_offset_no_refusal_before_it_has_caused_a_download() {
+        let mut emails = Emails::new(&[vec![1]], 13);
+        let email = emails.candidates[0].bytes.clone();
+        emails.candidates[0].copy_count = 1;
+        (0..13).for_each(|index| emails.record_acceptance(&email, index));
+        assert_eq!(emails.list_plausible().count(), 1);
+        emails.record_refusal(&email, 13, ProofError::MissingAttestation);
+        assert_eq!(emails.list_plausible().count(), 0);
+
+        // A liar that refuses every copy causes no second download.
+        emails.candidates.push(Candidate { copy_count: 1, ..Candidate::new(&[2]) });
+        let copy = emails.candidates[1].bytes.clone();
+        emails.record_refusal(&copy, 13, ProofError::MissingAttestation);
+        assert_eq!(emails.list_plausible().count(), 1);
+    }
 }
