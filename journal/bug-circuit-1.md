@@ -10,4 +10,4 @@
 
 **Cost.** A read-only directory from which the server erases a file has mode 0700 afterwards.
 
-**Test.** `erasure_of_one_file_makes_its_directory_writable`.
+**Test.** `erasure_of_one_file_makes_its_directory_writable`. With the fix reverted it failed: the mode stayed 0500.

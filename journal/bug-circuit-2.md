@@ -10,4 +10,4 @@
 
 **Cost.** If a proxy stalls one dial and then stops accepting, the error waits for the end of that dial.
 
-**Test.** `slow_dial_succeeds_although_the_proxy_greets_no_second_dial`.
+**Test.** `slow_dial_succeeds_although_the_proxy_greets_no_second_dial`. With the fix reverted it failed after 18 s, with the second dial's error.

@@ -10,4 +10,4 @@ Found by a model-run test that added a server with the key directory of one that
 
 **Cost.** One more file, which earlier releases ignore. A server without a share that was started with a wrong `network_file` needs its `votes` deleted.
 
-**Test.** `start_and_check_refuse_a_key_directory_of_another_network`.
+**Test.** `start_and_check_refuse_a_key_directory_of_another_network`. Without the write of `votes/network-id` it failed: the start passed the check of the key directory, and only the test's data directory stopped it.

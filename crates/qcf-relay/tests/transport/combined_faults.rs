@@ -6,12 +6,16 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_net::{
     core::{Core, FetchPlan, Timing},
-    transport::{ErrorKind, Pooling, Transport},
+    transport::{ErrorKind, Pooling, RelayTransport, Transport},
 };
 use qcf_protocol::{Address, Request};
-use tokio::time::timeout;
+use tokio::{net::TcpListener, sync::mpsc, time::timeout};
 
-use crate::harness::{Cluster, SERVER_COUNT};
+use crate::{
+    harness::{Cluster, SERVER_COUNT},
+    node::Node,
+    socks5::serve_socks5,
+};
 
 /// Enough operations that the dead relay is the last choice of one.
 const OPERATION_COUNT: usize = 32;
@@ -110,4 +114,44 @@ async fn paused_relays_that_are_dialed_first_do_not_extend_the_timeout_of_a_fetc
         result.expect("the dials of the paused relays extend the timeout").unwrap_err();
     };
     join_all((0..OPERATION_COUNT).map(run_fetch)).await;
+}
+
+/// Fails if a fetch through `transport` outlasts `limit`. No server of `cluster` runs.
+async fn expect_fetch_error_within(limit: Duration, cluster: &Cluster, transport: RelayTransport) {
+    let network = cluster.keys.network.clone();
+    let plan = FetchPlan::new(network.select_mailbox(&Address::parse("a@news.example").unwrap()));
+    let operation = Core::new(network, Arc::new(transport), Timing::default()).start_operation();
+    let result = timeout(limit, operation.fetch(&plan, drop)).await;
+    result.expect("the dials of the paused relays extend the timeout").unwrap_err();
+}
+
+/// journal/bug-dial-1.md. One fetch in five dials the running relay last, after 6 s.
+#[tokio::test]
+#[should_panic(expected = "the dials of the paused relays extend the timeout")]
+async fn four_paused_relays_do_not_extend_the_timeout_of_a_fetch() {
+    let mut cluster = Cluster::prepare(5);
+    (0..5).for_each(|index| cluster.start_relay(index));
+    let _pauses = join_all(cluster.relays[1..].iter().map(|relay| relay.pause())).await;
+    let run_fetch = |_| {
+        let transport = cluster.create_transport(Pooling::PerOperation);
+        expect_fetch_error_within(Duration::from_millis(14_700), &cluster, transport)
+    };
+    join_all((0..3 * OPERATION_COUNT).map(run_fetch)).await;
+}
+
+/// journal/bug-dial-1.md. The second dial starts after 2 s.
+#[tokio::test]
+#[should_panic(expected = "the dials of the paused relays extend the timeout")]
+async fn paused_relay_behind_a_proxy_does_not_extend_the_timeout_of_a_fetch() {
+    let (mut cluster, mut proxy) = (Cluster::prepare(2), Node::reserve_port());
+    cluster.start_relay(0);
+    // The proxy chooses the targets, so both entries need the key of the running relay.
+    cluster.relay_entries[1].key = cluster.relay_entries[0].key;
+    let paused_relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let targets = vec![paused_relay.local_addr().unwrap(), cluster.relays[0].get_address()];
+    let (sender, _reports) = mpsc::unbounded_channel();
+    proxy.start(|listener| serve_socks5(listener, targets, sender));
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    expect_fetch_error_within(Duration::from_millis(13_900), &cluster, transport).await;
 }
