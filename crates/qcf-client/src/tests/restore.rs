@@ -8,10 +8,12 @@ use tokio::time::{sleep, timeout};
 use super::{
     pair::Pair,
     simulation::Behavior,
-    user::{DAY_MS, User, create_draft, get_ada, get_bob, list_notes},
+    thread_order::downgrade_profile,
+    user::{DAY_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
     Client, Codename, Digest, FetchOptions, Freshness, Mailbox, Profile, profile::OpenRequest,
+    read::Subscription,
 };
 
 /// 1.3 MB in each mailbox.
@@ -189,6 +191,29 @@ async fn restore_brings_back_no_reply_that_was_deleted_after_the_end_of_polling(
     }
 }
 
+/// Without the request's key, a deletion stores no tombstone, like that of an earlier release.
+fn delete_without_tombstone(profile: &Profile, reply_id: &Digest, request_id: &Digest) {
+    let request: OpenRequest = profile.read(|it| it.get(request_id)).unwrap().unwrap();
+    profile.write(|it| it.delete::<OpenRequest>(request_id)).unwrap();
+    profile.delete(reply_id).unwrap();
+    profile.write(|it| it.put(&request)).unwrap();
+}
+
+/// Upgrades Ada's profile from format version 4, deletes `request_id`, and returns the notes that a
+/// restore then brings.
+async fn restore_after_upgrade(
+    pair: &Pair,
+    codename: &Codename,
+    request_id: &Digest,
+) -> Vec<String> {
+    downgrade_profile(&pair.ada);
+    let client = pair.ada.reopen();
+    client.get_profile().delete(request_id).unwrap();
+    client.restore_requests(&get_bob(), codename).await.unwrap();
+    let report = client.fetch(&FetchOptions::default()).await.unwrap();
+    report.messages.into_iter().map(|message| message.note).collect()
+}
+
 /// See journal/bug-tombstone-5.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the deleted reply is in the inbox")]
@@ -197,15 +222,41 @@ async fn restore_brings_back_no_reply_that_an_earlier_release_deleted() {
     let codename = pair.ada.get_codename().await.unwrap();
     let request_id = pair.send_requests(1).await[0];
     pair.send_reply(&request_id, "deleted").await;
-    let (profile, messages) = (pair.ada.get_profile(), pair.ada.fetch_fresh().await.messages);
-    // Without the request's key, a deletion stores no tombstone, like that of an earlier release.
-    let request: OpenRequest = profile.read(|it| it.get(&request_id)).unwrap().unwrap();
-    profile.write(|it| it.delete::<OpenRequest>(&request_id)).unwrap();
-    profile.delete(&messages[0].id).unwrap();
-    profile.write(|it| it.put(&request)).unwrap();
+    let reply_id = pair.ada.fetch_fresh().await.messages[0].id;
+    delete_without_tombstone(pair.ada.get_profile(), &reply_id, &request_id);
+    let notes = restore_after_upgrade(&pair, &codename, &request_id).await;
+    assert!(notes.is_empty(), "the deleted reply is in the inbox");
+}
 
-    profile.delete(&request_id).unwrap();
-    pair.ada.restore_requests(&get_bob(), &codename).await.unwrap();
-    let report = pair.ada.fetch_fresh().await;
-    assert!(!list_notes(&report).contains(&"deleted"), "the deleted reply is in the inbox");
+#[tokio::test(start_paused = true)]
+async fn restore_brings_back_no_answered_reply_that_an_earlier_release_deleted() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let request_id = pair.send_requests(1).await[0];
+    pair.send_reply(&request_id, "deleted").await;
+    let reply_id = pair.ada.fetch_fresh().await.messages[0].id;
+    let _ = pair.ada.reply(&reply_id, &create_note("follow-up")).await.unwrap();
+    delete_without_tombstone(pair.ada.get_profile(), &reply_id, &request_id);
+    pair.send_reply(&request_id, "later").await;
+    assert_eq!(restore_after_upgrade(&pair, &codename, &request_id).await, ["later"]);
+}
+
+/// A copy of an earlier release's profile that overlapped a fetch has the new cursor and the old inbox.
+#[tokio::test(start_paused = true)]
+async fn restore_finds_a_reply_that_an_earlier_release_skipped() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let request_id = pair.send_requests(1).await[0];
+    pair.send_reply(&request_id, "skipped").await;
+    let copy_directory = tempfile::tempdir().unwrap();
+    let [path, copy_path] =
+        [&pair.ada.directory, &copy_directory].map(|it| it.path().join("profile.db"));
+    std::fs::copy(path, copy_path).unwrap();
+    let copy = User::open(&pair.simulation, copy_directory);
+    assert_eq!(list_notes(&copy.fetch_fresh().await), ["skipped"]);
+    let subscription =
+        copy.get_profile().read(|it| it.get::<Subscription>(&Mailbox::Reply(request_id)));
+    pair.ada.get_profile().write(|it| it.put(&subscription.unwrap().unwrap())).unwrap();
+    assert!(pair.ada.fetch_fresh().await.messages.is_empty());
+    assert_eq!(restore_after_upgrade(&pair, &codename, &request_id).await, ["skipped"]);
 }

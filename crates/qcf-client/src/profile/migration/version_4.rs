@@ -3,15 +3,22 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Mailbox,
+    Mailbox, Recipient,
     profile::{
-        Device, Entry, ProfileErrorKind, StorageResult, Transaction, message_store::SummaryKind,
+        Device, Entry, ProfileErrorKind, SentRequest, StorageResult, Transaction,
+        message_store::SummaryKind,
     },
     read::{AgreedTime, QueueCounts, QueuedPage, Subscription},
 };
 
 pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
-    for step in [recount_page_queue, correct_follow_ups, add_own_devices, reopen_period] {
+    for step in [
+        recount_page_queue,
+        correct_follow_ups,
+        add_own_devices,
+        reopen_period,
+        add_tombstones_of_answered_replies,
+    ] {
         match step(transaction) {
             // A damaged row fails only the calls that read it, as it did before.
             Err(ProfileErrorKind::Damaged(_)) => {}
@@ -72,6 +79,24 @@ fn reopen_period(transaction: &Transaction) -> StorageResult<()> {
             && subscription.first_promised_period <= period
         {
             transaction.put(&Subscription { first_open_period: period, ..subscription })?;
+        }
+    }
+    Ok(())
+}
+
+/// Earlier versions stored no tombstone for a deleted reply. Its id is left only in a follow-up that
+/// answers it, which does not say to which of the thread's earlier requests it belongs.
+fn add_tombstones_of_answered_replies(transaction: &Transaction) -> StorageResult<()> {
+    let requests = transaction.list::<SentRequest>()?;
+    for (index, follow_up) in requests.iter().enumerate() {
+        let recipient = transaction.get_sent_draft(&follow_up.id)?.map(|sent| sent.draft.recipient);
+        if let Some(Recipient::SenderOf { request_id: reply_id }) = recipient
+            && !transaction.has_message(&reply_id)?
+        {
+            let thread_id = follow_up.get_thread_id();
+            let candidates = requests[..index].iter().filter(|it| it.get_thread_id() == thread_id);
+            transaction
+                .add_reply_tombstones(&Vec::from_iter(candidates.map(|it| (reply_id, it.id))))?;
         }
     }
     Ok(())
