@@ -1,4 +1,4 @@
-# mode-1: a new profile could be in a directory that others can list
+# mode-1: a new profile could be in a directory that others can list (open for an existing one)
 
 **Found by** a model-run review of the fix for [client-14](bug-client-14.md).
 
@@ -26,3 +26,4 @@ Each would risk the profile or other files to hide a size and a time. docs/profi
 **Cost.** A script or app that names a directory with other files must name a subdirectory for new profiles.
 
 **Tests.** `shared_directory_keeps_its_mode_and_gets_no_new_profile` in `qcf-client`, and `directory_that_others_can_list_gets_no_new_profile_and_an_existing_one_gets_a_warning` in `sending`.
+`existing_profile_beside_other_files_is_in_a_private_directory` is expected to fail.

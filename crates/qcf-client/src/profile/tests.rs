@@ -93,6 +93,22 @@ fn shared_directory_keeps_its_mode_and_gets_no_new_profile() {
     assert!(matches!(open_with_mode(0o755), (Ok(1), 0o700)));
 }
 
+/// See journal/bug-mode-1.md.
+#[cfg(unix)]
+#[test]
+#[should_panic(expected = "other users can read the size and times of profile.db")]
+fn existing_profile_beside_other_files_is_in_a_private_directory() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    create_profile(directory.path(), None, 1);
+    fs::write(directory.path().join("notes"), "").unwrap();
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
+    Profile::open(&directory, None).unwrap();
+    let file = directory.path().join("profile.db").canonicalize().unwrap();
+    let mode = fs::metadata(file.parent().unwrap()).unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o700, "other users can read the size and times of profile.db");
+}
+
 #[test]
 fn failed_transaction_changes_nothing() {
     let directory = tempfile::tempdir().unwrap();
