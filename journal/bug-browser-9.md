@@ -12,4 +12,5 @@
 
 **Cost.** Profile reads each outbox entry once more.
 
-**Test.** `note_of_a_refused_entry_is_on_one_list_of_drafts_until_it_is_sent` covers the list. The page's count was checked with a model-run script.
+**Test.** `note_of_a_refused_entry_is_on_one_list_of_drafts_until_it_is_sent` covers the list, and passed with the fix removed from the page.
+`wipe_counts_the_note_of_a_refused_entry` covers the page, and failed without it.

@@ -10,12 +10,20 @@ use std::{
 };
 
 use async_trait::async_trait;
-use qcf_client::{ClaimedDraft, Digest, Draft, Recipient};
+use qcf_client::{
+    ClaimedDraft, Client, Core, Digest, Draft, Network, Outcome, Recipient,
+    core::Timing,
+    transport::{
+        ErrorKind, OperationContext, Pooling, RelayTransport, Transport, TransportError,
+        TransportResponse,
+    },
+};
+use qcf_crypto::ed25519;
 use qcf_gateway::Handler;
 use qcf_mix::Mix;
 use qcf_protocol::{
-    Request, Response,
-    envelope::{MixRejection, MixResponse},
+    Descriptor, EpochRange, Request, Response,
+    envelope::{MixRejection, MixRequest, MixResponse},
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -79,6 +87,46 @@ impl DenyingCluster {
         self.denial_count.store(1, SeqCst);
         let sent = source.run(&["send", REPORTER, "--note", note]).expect_json(4);
         sent["id"].as_str().unwrap().to_owned()
+    }
+}
+
+/// Loses its link between the reservation of a slot and the upload.
+struct OfflineUploadTransport(RelayTransport);
+
+#[async_trait]
+impl Transport for OfflineUploadTransport {
+    async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
+        self.0.connect(context).await
+    }
+
+    async fn call_mix(
+        &self,
+        mix: &ed25519::PublicKey,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        if matches!(request, Request::Mix(it) if matches!(**it, MixRequest::Upload(_))) {
+            let kind = ErrorKind::RelayUnavailable("offline".into());
+            return Err(TransportError { kind, was_sent: false });
+        }
+        self.0.call_mix(mix, request, context).await
+    }
+
+    async fn call(
+        &self,
+        server: &Descriptor,
+        request: &Request,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.0.call(server, request, context).await
+    }
+
+    async fn fetch_transitions(
+        &self,
+        epochs: EpochRange,
+        context: &OperationContext,
+    ) -> Result<TransportResponse, TransportError> {
+        self.0.fetch_transitions(epochs, context).await
     }
 }
 
@@ -296,4 +344,25 @@ fn directory_that_others_can_list_gets_no_new_profile_and_an_existing_one_gets_a
     fs::remove_file(source.profile.join("profile.db")).unwrap();
     source.run(&["inbox"]).expect_error(2, "has mode 0755 and other files");
     assert_eq!(fs::read_dir(&source.profile).unwrap().count(), 1);
+}
+
+#[test]
+fn wipe_counts_the_note_of_a_refused_entry() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let client = source.open_client();
+    let (profile, network) =
+        (client.get_profile(), Network::clone(&client.get_core().get_network()));
+    let transport =
+        OfflineUploadTransport(RelayTransport::new(network.get_relays(), Pooling::PerOperation));
+    let core = Core::new(network, Arc::new(transport), Timing::default());
+    let client = Client::new(core, profile.clone()).unwrap();
+    let draft = Draft::new(Recipient::Address { address: REPORTER.into(), is_named: false }, "tip");
+    let report = Runtime::new().unwrap().block_on(client.send_draft(&draft)).unwrap();
+    assert!(matches!(report.outcome, Outcome::Refused(_)), "{report:?}");
+    assert_eq!(profile.list_drafts().unwrap(), [], "{report:?}");
+
+    let ui = TestUi::launch(&source);
+    ui.get("profile").expect(200, "That includes 1 unsent draft.");
+    ui.post("wipe", "").expect(422, "Nothing was wiped");
 }
