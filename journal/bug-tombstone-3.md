@@ -9,12 +9,14 @@
 **Fix.** `guard_connections_by_directory` then opens the profile that the directory holds. Without one, the client connects as before. If it is encrypted,
 a client with a proxy keeps that proxy, and a direct one refuses, since the profile may have got a proxy.
 
+A refusal was reported as an unavailable proxy, and so as a failure of the link. It is now `ErrorKind::DialRefused`, which the transport handles as before,
+and which the page and the commands name.
+
 **Other options.** Allowing every connection after a failed check would miss the proxy of a profile that is created after the wipe.
+Asking the stored profile in `Client::check_proxy` would let its lock delay or end the wait for a receipt.
 
-**Cost.** A temporary client with a proxy does not notice a new proxy in a profile that it can no longer decrypt. A wipe between the check
-for a new profile and its opening would leave an empty profile.
+**Cost.** A temporary client with a proxy does not notice a new proxy in a profile that it can no longer decrypt. The cause shows only when the call has given up.
+The fix could create a profile during a wipe, which is [stored-3](bug-stored-3.md), and left [recheck-1](bug-recheck-1.md).
 
-**Open.** The page of a temporary client still blames the network for a refusal, since only the check before a connection knows the stored profile.
-
-**Tests.** `temporary_client_connects_after_a_wipe_until_a_new_profile_has_another_proxy`, `temporary_client_connects_only_through_a_proxy_after_a_new_passphrase`,
-and `temporary_client_reports_why_it_refuses_to_connect`, which is expected to fail.
+**Tests.** `temporary_client_connects_after_a_wipe_until_a_new_profile_has_another_proxy` and `temporary_client_connects_only_through_a_proxy_after_a_new_passphrase`
+both failed with `guard_connections` in place of the fix. `temporary_page_names_its_own_refusal_to_connect` failed without `DialRefused`.

@@ -7,7 +7,7 @@ use qcf_protocol::version::WIRE_VERSION;
 use crate::{
     BackupStatus, OutboxEntry, Outcome, Profile, ProfileError, SearchResult, SendReport,
     SendStatus,
-    core::{LastFault, OfferError, Refusal, TimeoutError},
+    core::{LastFault, MixError, OfferError, Refusal, TimeoutError},
     transport::ErrorKind,
 };
 
@@ -16,6 +16,9 @@ const SAVED_TEXT: &str =
 const REFUSED_TEXT: &str = "Nothing will arrive, so it is safe to send again.";
 const LINK_FAILURE_TEXT: &str =
     "This device cannot reach the network: check its connection, and its proxy if it has one.";
+const DIAL_REFUSAL_TEXT: &str = "qcf refuses to connect, because the profile on disk has another proxy or \
+    cannot be read, as after a new passphrase. If that lasts, start qcf again. If you use a temporary \
+    profile, note its codename first.";
 pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
 pub const NO_RECEIPT_TEXT: &str = "No mix will give a receipt, so it may or may not have arrived. If you \
     send the note again, use another connection: whoever dropped it may be watching for that.";
@@ -106,10 +109,10 @@ pub fn describe_search_result(result: SearchResult) -> Option<String> {
 pub fn describe_refusal(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::NeverSent(error) => describe_outage(error),
-        Refusal::NotUploaded(error) if error.is_link_failure() => LINK_FAILURE_TEXT,
+        Refusal::NotUploaded(error) if error.is_link_failure() => describe_link_failure(error),
         Refusal::NoOffer(
             OfferError::Unavailable { cause, .. } | OfferError::NotReserved { cause, .. },
-        ) if cause.is_link_failure() => LINK_FAILURE_TEXT,
+        ) if cause.is_link_failure() => describe_link_failure(cause),
         Refusal::NoOffer(OfferError::NoMix) => {
             "The network takes no notes until its operators add a mix."
         }
@@ -119,6 +122,15 @@ pub fn describe_refusal(refusal: &Refusal) -> &'static str {
         Refusal::NoOffer(_) => "The network takes no notes at the moment. Try again later.",
         Refusal::Expired(_) => "The note has expired on its way.",
         _ => "The send ended before the note left this device.",
+    }
+}
+
+fn describe_link_failure(error: &MixError) -> &'static str {
+    match error {
+        MixError::Transport(error) if matches!(error.kind, ErrorKind::DialRefused(_)) => {
+            DIAL_REFUSAL_TEXT
+        }
+        _ => LINK_FAILURE_TEXT,
     }
 }
 
@@ -153,6 +165,7 @@ pub fn describe_outage(error: &TimeoutError) -> &'static str {
                 }
             }
         }
+        Some(LastFault::Link(ErrorKind::DialRefused(_))) => DIAL_REFUSAL_TEXT,
         Some(LastFault::Link(_)) => LINK_FAILURE_TEXT,
         _ => NO_QUORUM_TEXT,
     }

@@ -101,11 +101,15 @@ pub(crate) struct Transaction<'a> {
 }
 
 impl Database {
-    /// Creates the file if it does not exist, encrypted if there is a `secret`.
-    pub fn open(directory: &Path, secret: Option<ProfileSecret>) -> StorageResult<Self> {
+    /// With `can_create`, creates the file if it does not exist, encrypted if there is a `secret`.
+    pub fn open(
+        directory: &Path,
+        secret: Option<ProfileSecret>,
+        can_create: bool,
+    ) -> StorageResult<Self> {
         let path = directory.join(FILE_NAME);
         let mut new_cipher = None;
-        if !path.try_exists()? {
+        if can_create && !path.try_exists()? {
             create_file(directory, new_cipher.insert(Cipher::generate(secret)?))?;
         }
         restrict_to_owner(&path)?;

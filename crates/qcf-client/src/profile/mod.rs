@@ -104,15 +104,36 @@ impl Profile {
     ) -> Result<Self, ProfileError> {
         let directory = directory.as_ref().to_path_buf();
         let has_existed = Self::exists(&directory);
-        let database = match Database::open(&directory, secret) {
-            // It has overlapped a wipe. A second attempt would create a new profile.
+        Self::open_directory(directory, secret, has_existed)
+    }
+
+    /// Like [`Self::open`], but creates nothing. Fails with [`ProfileErrorKind::Removed`] if `directory`
+    /// holds no profile, as when a wipe has followed a call of [`Self::exists`].
+    pub fn open_existing(
+        directory: impl AsRef<Path>,
+        passphrase: Option<&str>,
+    ) -> Result<Self, ProfileError> {
+        let secret = passphrase.map(ProfileSecret::Passphrase);
+        Self::open_directory(directory.as_ref().to_path_buf(), secret, true)
+    }
+
+    /// Creates the profile only if `has_existed` is false.
+    fn open_directory(
+        directory: PathBuf,
+        secret: Option<ProfileSecret>,
+        has_existed: bool,
+    ) -> Result<Self, ProfileError> {
+        let database = match Database::open(&directory, secret, !has_existed) {
+            // It has overlapped a wipe.
             Err(_) if has_existed && !Self::exists(&directory) => Err(ProfileErrorKind::Removed),
             Err(ProfileErrorKind::Damaged(_) | ProfileErrorKind::Locked)
                 if !Self::exists(&directory) =>
             {
                 Err(ProfileErrorKind::Removed)
             }
-            Err(kind) if kind.is_sqlite_finding() => Database::open(&directory, secret),
+            Err(kind) if kind.is_sqlite_finding() => {
+                Database::open(&directory, secret, !has_existed)
+            }
             result => result,
         };
         Self::from_database(database, directory)

@@ -2,7 +2,10 @@
 //!
 //! One direct connection would show a relay the network address that polls a request's replies.
 
-use std::sync::Arc;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,6 +14,7 @@ use parking_lot::Mutex;
 use super::{Entry, Profile, ProfileError, ProfileErrorKind, StorageResult, Transaction};
 use crate::{
     Core,
+    blocking::run_blocking,
     transport::{DialPolicy, DialRefusal},
 };
 
@@ -26,7 +30,12 @@ struct ProxyPolicy {
 }
 
 /// Like [`ProxyPolicy`], for a core that stores nothing in the profile, and so outlasts it.
-struct DirectoryPolicy(Mutex<Arc<ProxyPolicy>>);
+struct DirectoryPolicy {
+    directory: PathBuf,
+    core_address: Option<String>,
+    /// That of the last profile in `directory` that could be opened.
+    profile_policy: Mutex<Option<Arc<ProxyPolicy>>>,
+}
 
 impl Entry for StoredProxy {
     const TABLE: &'static str = "proxy";
@@ -74,9 +83,23 @@ impl Profile {
     /// or a change of the passphrase, it follows the profile that the directory then holds, if any. If that
     /// one is encrypted, `core` connects only if it has a proxy.
     pub fn guard_connections_by_directory(&self, core: Core) -> Core {
+        DirectoryPolicy::guard_core(core, &self.directory, Some(self.clone()))
+    }
+
+    /// Like [`Self::guard_connections_by_directory`], for a `directory` that holds no profile yet.
+    pub fn guard_connections_by_empty_directory(directory: &Path, core: Core) -> Core {
+        DirectoryPolicy::guard_core(core, directory, None)
+    }
+}
+
+impl DirectoryPolicy {
+    fn guard_core(core: Core, directory: &Path, profile: Option<Profile>) -> Core {
         let core_address = core.get_proxy_address().map(str::to_owned);
-        let policy = Arc::new(ProxyPolicy { profile: self.clone(), core_address });
-        core.with_dial_policy(Some(Arc::new(DirectoryPolicy(Mutex::new(policy)))))
+        let create_policy =
+            |profile| Arc::new(ProxyPolicy { profile, core_address: core_address.clone() });
+        let profile_policy = Mutex::new(profile.map(create_policy));
+        let policy = Self { directory: directory.to_path_buf(), core_address, profile_policy };
+        core.with_dial_policy(Some(Arc::new(policy)))
     }
 }
 
@@ -85,13 +108,9 @@ impl ProxyPolicy {
         &self,
         stored: Result<Option<StoredProxy>, ProfileError>,
     ) -> Result<(), DialRefusal> {
-        let refuse = |error: ProfileError, is_definite| DialRefusal {
-            cause: error.to_string(),
-            is_definite,
-        };
-        let stored = stored.map_err(|error| refuse(error, false))?;
+        let stored = stored.map_err(|error| create_refusal(&error, false))?;
         StoredProxy::check_address(stored.as_ref(), self.core_address.as_deref())
-            .map_err(|kind| refuse(self.profile.describe_error(kind), true))
+            .map_err(|kind| create_refusal(&self.profile.describe_error(kind), true))
     }
 }
 
@@ -107,27 +126,26 @@ impl DialPolicy for DirectoryPolicy {
     async fn check_dial(&self) -> Result<(), DialRefusal> {
         use ProfileErrorKind::{PassphraseChanged, PassphraseRequired, Removed, WrongKey};
 
-        let policy = self.0.lock().clone();
-        let stored = policy.profile.run_blocking(Profile::get_proxy).await;
-        if !matches!(stored, Err(ProfileError { kind: Removed | PassphraseChanged, .. })) {
-            return policy.check_stored(stored);
+        let policy = self.profile_policy.lock().clone();
+        if let Some(policy) = policy {
+            let stored = policy.profile.run_blocking(Profile::get_proxy).await;
+            if !matches!(stored, Err(ProfileError { kind: Removed | PassphraseChanged, .. })) {
+                return policy.check_stored(stored);
+            }
         }
-        let reopen = |profile: &Profile| {
-            let directory = profile.directory.as_path();
-            Profile::exists(directory).then(|| Profile::open(directory, None))
-        };
-        match policy.profile.run_blocking(reopen).await {
-            None | Some(Err(ProfileError { kind: Removed, .. })) => Ok(()),
-            Some(Err(ProfileError { kind: PassphraseRequired | WrongKey, .. }))
-                if policy.core_address.is_some() =>
+        let directory = self.directory.clone();
+        match run_blocking(move || Profile::open_existing(directory, None)).await {
+            Err(ProfileError { kind: Removed, .. }) => Ok(()),
+            Err(ProfileError { kind: PassphraseRequired | WrongKey, .. })
+                if self.core_address.is_some() =>
             {
                 Ok(())
             }
-            Some(Err(error)) => policy.check_stored(Err(error)),
-            Some(Ok(profile)) => {
-                let core_address = policy.core_address.clone();
+            Err(error) => Err(create_refusal(&error, false)),
+            Ok(profile) => {
+                let core_address = self.core_address.clone();
                 let policy = Arc::new(ProxyPolicy { profile, core_address });
-                *self.0.lock() = policy.clone();
+                *self.profile_policy.lock() = Some(policy.clone());
                 policy.check_dial().await
             }
         }
@@ -152,4 +170,8 @@ impl StoredProxy {
         }
         Ok(())
     }
+}
+
+fn create_refusal(error: &ProfileError, is_definite: bool) -> DialRefusal {
+    DialRefusal { cause: error.to_string(), is_definite }
 }

@@ -172,9 +172,16 @@ impl<'a> Connector<'a> {
                     return Ok(connection);
                 }
                 // The proxy may be busy with an earlier dial, whose result decides.
-                Some((_, dial_start, Err(ErrorKind::ProxyUnavailable(_))))
-                    if running_starts.iter().any(|other| *other < dial_start) => {}
-                Some((_, _, Err(error @ ErrorKind::ProxyUnavailable(_)))) => return Err(error),
+                Some((
+                    _,
+                    dial_start,
+                    Err(ErrorKind::ProxyUnavailable(_) | ErrorKind::DialRefused(_)),
+                )) if running_starts.iter().any(|other| *other < dial_start) => {}
+                Some((
+                    _,
+                    _,
+                    Err(error @ (ErrorKind::ProxyUnavailable(_) | ErrorKind::DialRefused(_))),
+                )) => return Err(error),
                 // Both dials of one relay have failed.
                 Some((index, _, Err(_))) if excluded.contains(&index) => {}
                 Some((index, _, Err(error))) => {

@@ -44,8 +44,8 @@ impl DialGuard {
         let verdict =
             self.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         match verdict {
-            Some(result) => result.map_err(|refusal| ErrorKind::ProxyUnavailable(refusal.cause)),
-            None => Err(ErrorKind::ProxyUnavailable("the check for a proxy has stopped".into())),
+            Some(result) => result.map_err(|refusal| ErrorKind::DialRefused(refusal.cause)),
+            None => Err(ErrorKind::DialRefused("the check for a proxy has stopped".into())),
         }
     }
 

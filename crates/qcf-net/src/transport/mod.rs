@@ -143,6 +143,9 @@ pub enum ErrorKind {
     RelayOverloaded,
     #[error("the SOCKS5 proxy is unavailable: {0}")]
     ProxyUnavailable(String),
+    /// The [`DialPolicy`] has refused the connection, so nothing was dialed.
+    #[error("this client refuses to connect: {0}")]
+    DialRefused(String),
     #[error("the server is unreachable or overloaded")]
     ServerUnreachable,
     #[error("the mix is unreachable or overloaded")]
@@ -175,6 +178,7 @@ impl ErrorKind {
                 | Self::RelayVersion { .. }
                 | Self::RelayOverloaded
                 | Self::ProxyUnavailable(_)
+                | Self::DialRefused(_)
         )
     }
 

@@ -331,7 +331,8 @@ impl<'a> Call<'a> {
         let get_rank = |error: &ErrorKind| match error {
             ErrorKind::RelayUnavailable(_)
             | ErrorKind::RelayVersion { .. }
-            | ErrorKind::ProxyUnavailable(_) => 0,
+            | ErrorKind::ProxyUnavailable(_)
+            | ErrorKind::DialRefused(_) => 0,
             // The sender then takes a slot of another mix, where a backoff would repeat this call.
             ErrorKind::RelayOverloaded if matches!(self.target, Target::Mix) => 1,
             _ => 2,
@@ -362,7 +363,8 @@ impl<'a> Call<'a> {
             }
             ErrorKind::RelayUnavailable(_)
             | ErrorKind::RelayVersion { .. }
-            | ErrorKind::ProxyUnavailable(_) => self.connector.record_failure(relay_index),
+            | ErrorKind::ProxyUnavailable(_)
+            | ErrorKind::DialRefused(_) => self.connector.record_failure(relay_index),
             ErrorKind::QuorumUnreachable => {
                 self.connector.record_failure(relay_index);
                 let mut selection = selection.lock();

@@ -121,7 +121,7 @@ impl ProfileArguments {
             Err(error @ ProfileError { kind: ProfileErrorKind::PassphraseRequired, .. }) => {
                 let hint =
                     format!("{error}; pass --passphrase-file FILE or set {PASSPHRASE_VARIABLE}");
-                Profile::open(directory, Some(&prompt_passphrase("Passphrase: ", &hint)?))
+                Profile::open_existing(directory, Some(&prompt_passphrase("Passphrase: ", &hint)?))
             }
             result => result,
         };
@@ -187,9 +187,12 @@ impl ClientArguments {
         };
         let proxy_address = self.select_proxy(profile.as_ref())?;
         let core = Core::with_standard_transport(network, proxy_address, self.get_round_trip());
-        Ok(match profile {
-            Some(profile) => profile.guard_connections_by_directory(core),
-            None => core,
+        Ok(match (profile, directory) {
+            (Some(profile), _) => profile.guard_connections_by_directory(core),
+            (None, Some(directory)) if !has_profile => {
+                Profile::guard_connections_by_empty_directory(directory, core)
+            }
+            (None, _) => core,
         })
     }
 
