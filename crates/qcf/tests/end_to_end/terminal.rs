@@ -287,3 +287,85 @@ fn resend_that_asks_sends_no_entry_that_was_deleted() {
     let profile = source.open_client().get_profile().clone();
     assert!(profile.list_drafts().unwrap().is_empty() && profile.list_outbox().unwrap().is_empty());
 }
+
+#[test]
+fn resend_that_asks_twice_neither_sends_nor_keeps_an_entry_that_was_deleted() {
+    let denying = DenyingCluster::launch();
+    for (index, answer) in ["y\n", "n\n"].into_iter().enumerate() {
+        let source = denying.cluster.create_client(&format!("source-{index}"));
+        let id = denying.send_without_receipt(&source, "tip");
+        let resend = source.build_command(&["send", "ada@gmial.com", "--draft", &id]);
+        let mut terminal = Terminal::spawn(resend, 80);
+        terminal.wait_for_text("[y/N]");
+        terminal.input.write_all(b"y\n").unwrap();
+        terminal.wait_for_text("gmail.com");
+        source.run(&["delete", &id]).expect_json(0);
+        terminal.input.write_all(answer.as_bytes()).unwrap();
+        terminal.expect_exit(2);
+        let profile = source.open_client().get_profile().clone();
+        assert_eq!(profile.list_drafts().unwrap(), [], "{answer}");
+        assert!(profile.list_outbox().unwrap().is_empty(), "{answer}");
+    }
+}
+
+#[test]
+fn deletion_during_an_edit_sends_nothing_and_keeps_only_a_new_note() {
+    use qcf_client::{Draft, Recipient};
+    let denying = DenyingCluster::launch();
+    let cases = [("new text", false), ("old text", false), ("new text", true), ("old text", true)];
+    for (index, (typed_note, is_resend)) in cases.into_iter().enumerate() {
+        let source = denying.cluster.create_client(&format!("source-{index}"));
+        let profile = source.open_client().get_profile().clone();
+        let id = if is_resend {
+            denying.send_without_receipt(&source, "old text")
+        } else {
+            let recipient = Recipient::Address { address: REPORTER.into(), is_named: false };
+            let draft = Draft::new(recipient, "old text");
+            profile.save_draft(&draft).unwrap();
+            draft.id.to_string()
+        };
+        let edit = source.build_command(&["send", "--draft", &id, "--edit", "--yes"]);
+        let mut terminal = Terminal::spawn(edit, 80);
+        terminal.wait_for_text("Ctrl-D");
+        source.run(&["delete", &id]).expect_json(0);
+        terminal.input.write_all(format!("{typed_note}\n\x04").as_bytes()).unwrap();
+        let (output, is_new) = (terminal.expect_exit(2), typed_note == "new text");
+        let notes = Vec::from_iter(profile.list_drafts().unwrap().into_iter().map(|it| it.note));
+        assert_eq!(notes, ["new text"][..usize::from(is_new)], "{output}");
+        assert_eq!(output.contains("kept as a draft"), is_new, "{output}");
+        assert!(profile.list_outbox().unwrap().is_empty(), "{output}");
+    }
+}
+
+#[test]
+fn deletion_of_an_edited_draft_that_is_being_sent_leaves_no_copy() {
+    use qcf_client::{Draft, DraftStatus, Recipient};
+    let cluster = TestCluster::launch(4);
+    cluster.kill_servers(&[0, 1]);
+    let source = cluster.create_client("source");
+    let profile = source.open_client().get_profile().clone();
+    let draft = Draft::new(Recipient::Address { address: REPORTER.into(), is_named: false }, "old");
+    profile.save_draft(&draft).unwrap();
+    let send = source.build_command(&["send", "--draft", &draft.id.to_string(), "--note", "new"]);
+    let terminal = Terminal::spawn(send, 80);
+    wait_until("the send has started", || {
+        matches!(profile.get_draft_status(&draft.id).unwrap(), Some(DraftStatus::Sending(_)))
+    });
+    profile.delete(&draft.id).unwrap();
+    terminal.wait_for_text("exit code ");
+    assert_eq!(profile.list_drafts().unwrap(), []);
+}
+
+#[test]
+fn wipe_during_the_prompt_for_the_passphrase_leaves_no_profile() {
+    let directory = tempfile::tempdir().unwrap();
+    let profile = directory.path().join("profile");
+    qcf_client::Profile::open(&profile, Some("open sesame")).unwrap();
+    let inbox = QcfCommand::new(&["inbox"]).with_option("--profile", &profile);
+    let mut terminal = Terminal::spawn(inbox, 80);
+    terminal.wait_for_text("Passphrase: ");
+    qcf_client::Profile::wipe(&profile).unwrap();
+    terminal.answer_hidden_prompt("Passphrase: ", "open sesame\r");
+    let output = terminal.expect_exit(1);
+    assert!(output.contains("has been wiped") && !profile.exists(), "{output}");
+}

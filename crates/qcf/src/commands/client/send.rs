@@ -108,11 +108,13 @@ struct DraftEdit {
     base: Option<Draft>,
     /// Whether the profile has had the text under another id. Its removal is then an editor's choice.
     is_copied: bool,
+    /// The outbox entry with an unknown outcome that the command sends again, under a new draft id.
+    resent_id: Option<Digest>,
 }
 
 impl From<Draft> for DraftEdit {
     fn from(draft: Draft) -> Self {
-        Self { draft, base: None, is_copied: false }
+        Self { draft, base: None, is_copied: false, resent_id: None }
     }
 }
 
@@ -129,6 +131,19 @@ impl DraftEdit {
         }
         Ok(())
     }
+
+    /// Returns whether the note differs from that of `base`, so that the profile has never had it.
+    fn has_unstored_note(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.note != self.draft.note)
+    }
+
+    /// Fails if the entry `resent_id` has been deleted, which the send of `draft` would not notice.
+    fn check_resent_entry(&mut self, profile: &Profile) -> Result<(), CommandError> {
+        let Some(id) = self.resent_id else { return Ok(()) };
+        let result = find_draft(profile, &id.to_string()).map(drop);
+        self.is_copied |= result.is_err() && !self.has_unstored_note();
+        result
+    }
 }
 
 pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
@@ -144,15 +159,11 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             let offer =
                 unknown_id.or(copy_id).map(|id| describe_resend(&format_search_command(&id)));
             offer.map_or(Ok(()), |offer| common.confirm_doubts(&offer))?;
-            if let Some(id) = unknown_id {
-                // `draft` is not stored, so its send would not notice a deletion of the entry.
-                find_draft(profile, &id.to_string())?;
-            }
             arguments.change_recipient(&mut draft.recipient)?;
             if arguments.edit || common.note.is_some() {
                 draft = Draft { id: draft.id, ..common.create_draft(draft.recipient)? };
             }
-            Ok(DraftEdit { base, ..draft.into() })
+            Ok(DraftEdit { base, resent_id: unknown_id, ..draft.into() })
         });
     }
     let text = read_address_text(arguments.address.as_deref())?;
@@ -235,8 +246,7 @@ fn keep_draft(profile: &Profile, edit: &DraftEdit) -> Result<Option<Digest>, Pro
     if profile.is_temporary() || draft.note.trim().is_empty() {
         return Ok(None);
     }
-    let is_copy = |it: &Draft| (&it.recipient, &it.note) == (&draft.recipient, &draft.note);
-    if let Some(copy) = profile.list_drafts()?.into_iter().find(is_copy) {
+    if let Some(copy) = find_copy(profile, draft)? {
         return Ok(Some(copy.id));
     }
     if edit.is_copied {
@@ -245,16 +255,27 @@ fn keep_draft(profile: &Profile, edit: &DraftEdit) -> Result<Option<Digest>, Pro
     match profile.save_draft_if(draft, |stored| Some(stored) == base)? {
         DraftStatus::Unsent(stored) if stored == *draft => Ok(Some(draft.id)),
         _ if base == Some(draft) => Ok(None),
-        DraftStatus::Deleted => Ok(None),
+        DraftStatus::Deleted if !edit.has_unstored_note() => Ok(None),
         DraftStatus::Sent { record_id }
-            if profile.get_sent_draft(&record_id)?.as_ref().is_some_and(is_copy) =>
+            if profile.get_sent_draft(&record_id)?.is_some_and(|it| has_same_text(&it, draft)) =>
         {
             Ok(None)
         }
-        DraftStatus::Unsent(_) | DraftStatus::Sending(_) | DraftStatus::Sent { .. } => {
+        DraftStatus::Unsent(_)
+        | DraftStatus::Sending(_)
+        | DraftStatus::Sent { .. }
+        | DraftStatus::Deleted => {
             keep_draft(profile, &Draft::new(draft.recipient.clone(), &draft.note).into())
         }
     }
+}
+
+fn find_copy(profile: &Profile, draft: &Draft) -> Result<Option<Draft>, ProfileError> {
+    Ok(profile.list_drafts()?.into_iter().find(|it| has_same_text(it, draft)))
+}
+
+fn has_same_text(left: &Draft, right: &Draft) -> bool {
+    (&left.recipient, &left.note) == (&right.recipient, &right.note)
 }
 
 /// Keeps `edit`, whose send has failed with `error`, and adds where it is to that error.
@@ -328,8 +349,11 @@ impl CommonArguments {
         if texts.is_empty() || self.yes {
             return Ok(());
         }
-        // The user may answer with Ctrl-C.
-        edit.store_in(client.get_profile()).map_err(convert_error)?;
+        // The user may answer with Ctrl-C. A new copy of a resent entry would outlast its deletion.
+        let profile = client.get_profile();
+        if edit.resent_id.is_none() || find_copy(profile, draft).map_err(convert_error)?.is_some() {
+            edit.store_in(profile).map_err(convert_error)?;
+        }
         self.confirm_doubts(&texts.join(" "))
     }
 
@@ -358,7 +382,12 @@ impl CommonArguments {
     fn send_draft(&self, client: &Client, edit: &mut DraftEdit, mode: Mode) -> CommandResult {
         let (is_temporary, known_warning) =
             (client.get_profile().is_temporary(), client.get_privacy_warning());
-        self.confirm_draft(client, edit, mode)?;
+        // A deletion before this step has not covered the new note, and a later one has.
+        if edit.has_unstored_note() {
+            edit.store_in(client.get_profile()).map_err(convert_error)?;
+        }
+        let confirmation = self.confirm_draft(client, edit, mode);
+        edit.check_resent_entry(client.get_profile()).and(confirmation)?;
         let draft = &edit.draft;
         let mut words = None;
         let report = block_on(async {
