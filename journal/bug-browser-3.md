@@ -17,3 +17,5 @@ page cancels it with a banner, and a later click replaces it.
 **Cost.** Whoever types between the click and the end of its check presses the button again.
 
 **Test.** `delayed_click_posts_only_the_clicked_form_in_chromium`.
+It failed with each of these removed: the cancellation by an edit, in the editor and in the registration form; that by a failed save; and the replacement by a later click.
+It passed without the cancellation by leaving the page or by another form's button, so it has got a check that fails without either.

@@ -84,6 +84,15 @@ form.addEventListener("submit", (event) =>
   }),
 );
 
+// The response to a post replaces the page without a question, so text that is typed meanwhile would be lost.
+function setReadOnly(isReadOnly) {
+  for (const field of form.querySelectorAll("textarea, [type=text]")) field.readOnly = isReadOnly;
+}
+
+form.addEventListener("formdata", () => isSubmitting && setReadOnly(true));
+form.addEventListener("keydown", (event) => event.target.readOnly && reportPostedSubmit());
+addEventListener("pageshow", () => setReadOnly(false));
+
 addEventListener("beforeunload", (event) => {
   if (encodeText() !== savedText) event.preventDefault();
 });

@@ -47,7 +47,8 @@ function cancelSubmit(cause) {
 }
 
 function reportPostedSubmit() {
-  const text = "The form has been posted already, as it was at the click. An edit or another button does not cancel that.";
+  const text =
+    "The form has been posted already, as it was at the click. An edit or another button does not cancel that. If you have stopped the page, reload it.";
   if (postedSubmit) showBanner(postedSubmit, text);
 }
 

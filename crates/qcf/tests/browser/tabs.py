@@ -387,7 +387,10 @@ def check_slow_save_posts_only_what_was_clicked(browser: Browser) -> None:
             if event == "none":
                 find_control(page, "Save draft").click()
             else:
-                page.get_by_label("Note").fill("edited after the post")
+                note = page.get_by_label("Note")
+                posted_note = note.input_value()
+                note.press_sequentially(" after the post")
+                assert note.input_value() == posted_note, "the response would drop it"
             expect(notice).to_be_visible()
             page.close()
     run_qcf("delete", *(it["id"] for it in run_qcf("outbox")["drafts"]))
@@ -411,6 +414,29 @@ def check_slow_launch_check_posts_no_later_edit(browser: Browser) -> None:
         find_control(page, "Register").click()
         assert "fully" in wait_for_item(page, posts)
         page.close()
+
+
+def check_leaving_or_another_form_cancels_the_click(browser: Browser) -> None:
+    with launch_ui() as url:
+        for event in ("pagehide", "other form"):
+            page = open_tab(browser, url + "profile")
+            posts = record_form_posts(page)
+            routes = hold_next_request(page, "launch-secret")
+            for name in ("passphrase", "repetition"):
+                page.locator(f"[name={name}]").fill("clicked")
+            page.locator("form:has([name=passphrase]) button").click()
+            route = wait_for_item(page, routes)
+            if event == "pagehide":
+                page.evaluate("dispatchEvent(new PageTransitionEvent('pagehide'))")
+            else:
+                find_control(page, "Create a codename").click()
+                wait_for_item(page, posts)
+            with page.expect_response("**/launch-secret"):
+                route.continue_()
+            page.evaluate("verifyLaunch()")
+            assert not any("clicked" in body for body in posts), (event, posts)
+            expect(page.get_by_text("Press it again")).to_be_visible()
+            page.close()
 
 
 def main() -> None:

@@ -441,6 +441,33 @@ fn repeated_and_outdated_forms_and_a_changed_profile_get_true_labels() {
 }
 
 #[test]
+fn temporary_page_names_its_own_refusal_to_connect() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let profile = Profile::open(&source.profile, None).unwrap();
+    let ui = TestUi::launch_with_options(&source, &["--temporary", "--interval-s", "1"]);
+    ui.submit_draft(&format!("address={REPORTER}&note=first")).expect(200, "Saved");
+    profile.set_passphrase(Some("open sesame")).unwrap();
+    let page = ui.submit_draft(&format!("address={REPORTER}&note=second"));
+    page.expect(200, "Not sent. qcf refuses to connect");
+    wait_until("the inbox names the cause", || ui.get("").text.contains("qcf refuses to connect"));
+    ui.get("servers").expect(200, "this client refuses to connect: profile ");
+}
+
+#[test]
+fn temporary_page_follows_the_proxy_of_a_profile_that_is_created_later() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let ui = TestUi::launch_with_options(&source, &["--temporary", "--interval-s", "1"]);
+    ui.submit_draft(&format!("address={REPORTER}&note=first")).expect(200, "Saved");
+    assert!(!source.profile.exists());
+    let proxy = SlowProxy::start(Duration::ZERO);
+    source.run(&["proxy", &proxy.get_address()]).expect_json(0);
+    let page = ui.submit_draft(&format!("address={REPORTER}&note=second"));
+    page.expect(200, "Not sent. qcf refuses to connect");
+}
+
+#[test]
 fn wipe_asks_again_if_the_page_cannot_read_the_profile() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
@@ -628,6 +655,10 @@ fn no_tab_loses_text_or_a_click_in_chromium() {
 #[test]
 fn delayed_click_posts_only_the_clicked_form_in_chromium() {
     let cluster = TestCluster::launch(4);
-    let names = ["slow_save_posts_only_what_was_clicked", "slow_launch_check_posts_no_later_edit"];
+    let names = [
+        "slow_save_posts_only_what_was_clicked",
+        "slow_launch_check_posts_no_later_edit",
+        "leaving_or_another_form_cancels_the_click",
+    ];
     run_tab_checks(&cluster.create_client("source"), &names);
 }
