@@ -11,14 +11,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::Crc32;
 use qcf_protocol::codec::encode;
 
-use crate::vote_journal::PAGE_SIZE;
+use crate::vote_journal::{PAGE_SIZE, parse_epoch};
 
 /// In the journal's directory, beside the partitions.
 const FILE_NAME: &str = "synced-sizes";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SyncedSizes {
-    /// The last synced partition of an engine with a signer.
+    /// The partition of the latest epoch that an engine with a signer has synced.
     pub(crate) partition: String,
     /// The bytes of entries in the file of each of its unpruned views.
     pub(crate) sizes: BTreeMap<u64, u64>,
@@ -52,7 +52,11 @@ impl SyncedSizes {
         self.sizes.get(&view).copied().filter(|_| self.partition == partition).unwrap_or(0)
     }
 
+    /// Ignores a `partition` of an earlier epoch than the recorded one, since that epoch has ended.
     pub(crate) fn insert(&mut self, partition: &str, view: u64, size: u64) {
+        if parse_epoch(Path::new(partition)) < parse_epoch(Path::new(&self.partition)) {
+            return;
+        }
         if self.partition != partition {
             *self = Self { partition: partition.to_owned(), sizes: BTreeMap::new() };
         }

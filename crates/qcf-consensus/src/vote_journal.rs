@@ -406,7 +406,7 @@ pub(crate) fn parse_view(path: &Path) -> Option<u64> {
     u64::from_str_radix(name, 16).ok().filter(|view| format!("{view:016x}") == name)
 }
 
-fn parse_epoch(partition: &Path) -> Option<u64> {
+pub(crate) fn parse_epoch(partition: &Path) -> Option<u64> {
     partition.file_name()?.to_str()?.strip_prefix(PARTITION_PREFIX)?.split('-').next()?.parse().ok()
 }
 

@@ -185,6 +185,37 @@ fn missing_file_loses_its_view_at_a_start_after_a_run_without_keys() {
     assert_eq!(run_engine(directory.path(), 2), Ok(vec![]));
 }
 
+/// An engine that stops between a write and its sync leaves a descriptor, which is synced when it is
+/// closed. A server whose data is behind also runs the engine of an ended epoch again.
+#[test]
+fn missing_file_loses_its_view_after_a_sync_in_an_earlier_epoch() {
+    let source_directory = tempfile::tempdir().unwrap();
+    run_engine(source_directory.path(), 1).unwrap();
+    let content = fs::read(get_journal_file(source_directory.path())).unwrap();
+    let list_lost_views = |is_restarted: bool| {
+        let directory = tempfile::tempdir().unwrap();
+        let write_files = async |context: ProcessContext| {
+            for (epoch, view) in (1..=40u64).map(|view| (10, view)).chain([(9, 1)]).rev() {
+                let partition = format!("v1-epoch-{epoch}");
+                let (blob, _) = context.open(&partition, &view.to_be_bytes()).await.unwrap();
+                blob.write_at(0, content[PAGE_SIZE..].to_vec(), Default::default()).await.unwrap();
+                if epoch == 10 || is_restarted {
+                    blob.sync().await.unwrap();
+                }
+            }
+        };
+        let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
+        ProcessContext::run(&lock, write_files).unwrap();
+        drop(lock);
+        if is_restarted {
+            write_partition_files(directory.path(), "v1-epoch-9", 2..=2, &content);
+        }
+        fs::remove_file(directory.path().join(format!("v1-epoch-10/{:016x}", 40))).unwrap();
+        Vec::from_iter(repair_damage(directory.path()).unwrap().iter().map(|it| it.view))
+    };
+    assert_eq!([false, true].map(list_lost_views), [[40], [40]]);
+}
+
 /// No `repair_damage` precedes the engine that starts once missing keys have become readable.
 #[test]
 fn missing_file_or_partition_loses_its_view_at_the_start_of_an_engine() {
