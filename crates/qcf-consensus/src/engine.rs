@@ -459,8 +459,11 @@ impl Engine {
 
     /// Returns `None` until the engine has checked the journal's files.
     pub fn get_journal_state(&self) -> Option<JournalState> {
+        // A follower's journal has no votes to lose.
+        let last_lost_view =
+            self.scheme.get_lost_views()?.last().filter(|_| self.scheme.me().is_some());
         Some(JournalState {
-            last_lost_view: self.scheme.get_lost_views()?.last().copied().unwrap_or(0),
+            last_lost_view: last_lost_view.copied().unwrap_or(0),
             opened_view: *self.scheme.get_cast_votes().opened_view.get()?,
             previous_opened_view: self.scheme.get_cast_votes().previous_opened_view.get().copied(),
             is_replayed: self.scheme.get_finalize_bound().get_view().is_some(),

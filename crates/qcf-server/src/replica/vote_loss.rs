@@ -47,10 +47,16 @@ pub struct VoteLoss {
 impl VoteLoss {
     pub fn load(keys: &dyn KeySource, time: &Time) -> anyhow::Result<Self> {
         let files = LossFiles { mark: keys.load_restore_mark()?, height: keys.load_loss_height() };
+        let is_waiver = |height: &LossHeight| match files.mark {
+            None => true,
+            Some(RestoreMark::Pending) => false,
+            // Nobody has deleted this mark. A run that could not read it took it for pending.
+            Some(RestoreMark::Resolved { .. }) => !height.is_marked,
+        };
         Ok(Self {
             files,
             is_saving: false,
-            waived_height: files.height.filter(|_| files.mark != Some(RestoreMark::Pending)),
+            waived_height: files.height.filter(is_waiver),
             next_report_ms: time.add(FIRST_REPORT_DELAY),
         })
     }

@@ -91,6 +91,51 @@ fn a_start_without_peers_keeps_the_evidence_of_a_restored_or_deleted_journal() {
 }
 
 #[test]
+fn a_lost_view_of_a_run_without_keys_waives_no_restore() {
+    check_restore_is_detected_after_run(async |cluster, view| {
+        let disk = &cluster.servers[1].disk;
+        disk.votes.create_empty_blob("v1-epoch-0-follower-lost", &view.to_be_bytes()).await;
+        disk.keys.lock().is_unreadable = true;
+    });
+}
+
+/// An unreadable mark loads as a pending one.
+#[test]
+fn a_run_that_cannot_read_a_resolved_mark_waives_no_restore() {
+    check_restore_is_detected_after_run(async |cluster, _| {
+        cluster.servers[1].disk.keys.lock().restore_mark = Some(RestoreMark::Pending);
+    });
+}
+
+/// Restores the journal of server 1 in an outage, and runs it once without peers after `inject_fault`,
+/// which gets its last view. In the next run its keys and its resolved mark are readable.
+fn check_restore_is_detected_after_run(inject_fault: impl AsyncFn(&Cluster, u64)) {
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        let old_votes = cluster.servers[1].disk.votes.copy_synced().await;
+        // Every later certificate then holds a vote of server 1.
+        cluster.crash_server(0).await;
+        cluster.run_for(2000).await;
+        let view = stall_network(cluster).await;
+        cluster.crash_server(3).await;
+        cluster.servers[1].disk.votes = old_votes;
+        inject_fault(cluster, view).await;
+        cluster.start_server(1).await;
+        cluster.run_for(3000).await;
+        cluster.crash_server(1).await;
+        let keys = cluster.servers[1].disk.keys.clone();
+        keys.lock().is_unreadable = false;
+        keys.lock().restore_mark = Some(RestoreMark::Resolved { epoch: 0, first_signable_view: 1 });
+        for server in 1..4 {
+            cluster.start_server(server).await;
+        }
+        cluster.run_for(4000).await;
+        assert!(cluster.is_active(2) && !cluster.is_active(1));
+        assert_eq!(keys.lock().restore_mark, Some(RestoreMark::Pending));
+    });
+}
+
+#[test]
 fn a_start_without_peers_does_not_mark_an_intact_journal_in_any_later_outage() {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
