@@ -98,11 +98,11 @@ pub(crate) fn repair_file(path: &Path) -> Result<bool, Error> {
     write().map(|()| true).map_err(Error::wrap_io(path))
 }
 
-/// A file on a bad sector reads as empty, and so as damaged.
+/// A file on a bad sector or over the size limit reads as empty, and so as damaged.
 fn read_file(path: &Path) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
     match read_content(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) if is_media_error(&error) => {
+        Err(error) if is_media_error(&error) || error.kind() == io::ErrorKind::FileTooLarge => {
             tracing::debug!(path = %path.display(), %error, "a key file is unreadable");
             Ok(Some(Zeroizing::default()))
         }
@@ -135,6 +135,17 @@ fn correct_bit(bytes: &mut [u8]) -> bool {
 mod tests {
     use super::*;
     use crate::files::erase_path;
+
+    #[test]
+    fn file_over_the_size_limit_is_damaged_and_a_write_replaces_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("network-id");
+        fs::write(&path, vec![0; MAX_SETTINGS_FILE_SIZE + 1]).unwrap();
+        assert!(matches!(read_private::<u8>(&path), Err(Error::InvalidFile { .. })));
+        assert!(is_damaged(&path).unwrap() && !repair_file(&path).unwrap());
+        write_private(&path, &7u8).unwrap();
+        assert_eq!(read_private(&path).unwrap(), Some(7u8));
+    }
 
     #[test]
     fn erasure_overwrites_the_first_copy_after_a_repair_or_a_repeated_write() {
