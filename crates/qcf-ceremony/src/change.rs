@@ -19,7 +19,8 @@ use crate::{
     driver::run_ceremony,
     plan::Plan,
     usability::{
-        check_config_size, check_envelope_room, check_layouts_and_domains, check_mix_keys,
+        check_config_size, check_envelope_room, check_handover_room, check_layouts_and_domains,
+        check_mix_keys,
     },
 };
 
@@ -117,9 +118,12 @@ impl ChangeFile {
         )?;
         check_envelope_room(parameters, current)?;
         check_config_size(parameters, roster)?;
-        check_mix_keys(&parameters.mixes, roster.members.iter().map(|member| &member.descriptor))?;
+        let members = roster.members.iter().map(|member| &member.descriptor);
+        check_handover_room(parameters, current, members.clone())?;
+        check_mix_keys(&parameters.mixes, members)?;
         if let Some(plan) = self.build_plan(&network) {
             self.verify_members(&plan, roster)?;
+            check_handover_room(parameters, current, &plan.members)?;
             check_mix_keys(&parameters.mixes, &plan.members)?;
             let is_new = |member: &&Descriptor| roster.find_index(&member.identity_key).is_none();
             check_mix_keys(network.get_mixes(), plan.members.iter().filter(is_new))?;

@@ -18,7 +18,9 @@ use crate::{
     driver::run_ceremony,
     plan::Plan,
     save_network,
-    usability::{check_envelope_room, check_layouts_and_domains, check_mix_keys},
+    usability::{
+        check_envelope_room, check_handover_room, check_layouts_and_domains, check_mix_keys,
+    },
 };
 
 /// Everything in a network file except the keys that the ceremony generates. Whoever assembles it
@@ -107,6 +109,7 @@ impl Founding {
     pub fn check_usability(&self) -> Result<(), Error> {
         check_layouts_and_domains(&self.parameters, None, 0)?;
         check_envelope_room(&self.parameters, None)?;
+        check_handover_room(&self.parameters, None, &self.list_descriptors())?;
         check_mix_keys(&self.parameters.mixes, &self.list_descriptors())
     }
 

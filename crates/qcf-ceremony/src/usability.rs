@@ -14,6 +14,11 @@ use crate::Error;
 
 /// How many periods ahead a layout may start: 10 years by default.
 const MAX_LAYOUT_LEAD: u32 = 120;
+/// Bounds what a handover holds for each member beside two copies of its descriptor: its keys, a
+/// coefficient, an approval, an endorsement and a readiness statement.
+const HANDOVER_BYTES_PER_MEMBER: usize = 512;
+/// The other fields of a handover, with slack for longer descriptors and for layouts without desks.
+const HANDOVER_FIXED_BYTES: usize = 1024;
 
 /// Relays find a server or a mix by its identity key.
 pub(crate) fn check_mix_keys<'a>(
@@ -103,6 +108,33 @@ pub(crate) fn check_config_size(parameters: &Parameters, roster: &Roster) -> Res
     if size > MAX_CHANGE_SIZE {
         return Err(Error::Invalid(format!(
             "the configuration with its roster has {size} bytes, and the limit is {MAX_CHANGE_SIZE}; \
+             list fewer desks"
+        )));
+    }
+    Ok(())
+}
+
+/// A handover to `members` holds the parameters, and must fit the limit of a change. A proposal that
+/// does not enlarge the `current` parameters passes. A layout without desks does not count, since
+/// removing the desks takes one.
+pub(crate) fn check_handover_room<'a>(
+    parameters: &Parameters,
+    current: Option<&Parameters>,
+    members: impl IntoIterator<Item = &'a Descriptor>,
+) -> Result<(), Error> {
+    let measure_parameters = |parameters: &Parameters| {
+        let empty_layouts = parameters.layouts.iter().filter(|layout| layout.desks.is_empty());
+        codec::encode(parameters).len()
+            - empty_layouts.map(|layout| codec::encode(layout).len()).sum::<usize>()
+    };
+    let measure_member = |member| HANDOVER_BYTES_PER_MEMBER + 2 * codec::encode(member).len();
+    let handover_size =
+        HANDOVER_FIXED_BYTES + members.into_iter().map(measure_member).sum::<usize>();
+    let size = measure_parameters(parameters);
+    let limit = MAX_CHANGE_SIZE.saturating_sub(handover_size);
+    if size > limit && current.is_none_or(|current| size > measure_parameters(current)) {
+        return Err(Error::Invalid(format!(
+            "the parameters have {size} bytes, and more than {limit} leave no room for a reshare; \
              list fewer desks"
         )));
     }

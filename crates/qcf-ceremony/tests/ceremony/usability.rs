@@ -4,11 +4,14 @@ use std::fs;
 
 use qcf_ceremony::*;
 use qcf_protocol::{
-    Address, Config, Layout, MixDescriptor, Network, Parameters, SlotSettings, codec,
-    constants::MAX_CHANGE_SIZE, testing::create_mixes,
+    Address, Config, Layout, MixDescriptor, Network, Nonce, Parameters, SlotSettings,
+    change::readiness::{MemberState, Readiness},
+    codec,
+    constants::MAX_CHANGE_SIZE,
+    testing::create_mixes,
 };
 
-use crate::fixture::*;
+use crate::{fixture::*, reshare::run_reshare};
 
 fn propose_parameters(network: &Network, parameters: Parameters) -> Result<ChangeFile, Error> {
     let expiry_ms = compute_expiry_ms(DEFAULT_PROPOSAL_LIFETIME);
@@ -78,6 +81,43 @@ fn parameters_that_fit_a_change_and_not_its_transition_are_refused() {
     parameters.layouts[0].desks = (0..desk_count).map(create_desk).collect();
     assert!(codec::encode(&parameters).len() < MAX_CHANGE_SIZE - 800);
     assert_error(propose_parameters(&network, parameters), "the configuration with its roster has");
+}
+
+#[test]
+fn largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal() {
+    let servers = create_servers(4);
+    let create_founding = |desk_count: usize| {
+        let mut founding = assemble_founding(&servers);
+        let create_desk = |index| Address::parse(&format!("{index:060}@news.example")).unwrap();
+        founding.parameters.layouts[0].desks = (0..desk_count).map(create_desk).collect();
+        founding
+    };
+    let desk_count = Vec::from_iter(1..3000)
+        .partition_point(|&count| create_founding(count).check_usability().is_ok());
+    let (founding, larger) = (create_founding(desk_count), create_founding(desk_count + 1));
+    assert_error(larger.check_usability(), "no room for a reshare");
+    let join = |server: &Server| {
+        let (network, linger) = founding.join(&server.keys, server.get_options()).unwrap();
+        linger.wait_for_peers();
+        network
+    };
+    let network = run_concurrently(&servers, join).remove(0);
+    assert_error(propose_parameters(&network, larger.parameters), "no room for a reshare");
+    let mut parameters = founding.parameters.clone();
+    let layout = Layout { first_period: 9, desks: [].into(), ..parameters.layouts[0].clone() };
+    parameters.layouts.push(layout);
+    propose_parameters(&network, parameters).unwrap();
+
+    let mut file = propose_roster(&network, &servers).unwrap();
+    add_approvals(&mut file, &network, &servers);
+    run_reshare(&network, &file, &servers);
+    let file = ChangeFile::load(&servers[0].get_path("change.toml")).unwrap();
+    let mut change = file.build_change(&network).unwrap();
+    let state = MemberState::Ready { time_ms: 0, run_nonce: Nonce([0; 32]) };
+    let readiness = Readiness { state, signature: change.approvals[&0] };
+    change.readiness = (0..4).map(|index| (index, readiness)).collect();
+    let size = codec::encode(&change).len();
+    assert!((MAX_CHANGE_SIZE - 2048..=MAX_CHANGE_SIZE).contains(&size), "{size} bytes");
 }
 
 #[test]
