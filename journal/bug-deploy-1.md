@@ -9,3 +9,5 @@ Found by a model-run test of deployment mistakes. A server that had lost its dat
 **Cost.** A new server that holds only the keys of a failed founding does not start until it has joined its reshare.
 
 **Tests.** `key_directory_is_refused_unless_it_is_empty_or_has_keys_of_the_network` in `qcf-ceremony`, and `start_and_check_refuse_a_key_directory_of_another_network`.
+They were seen to fail without each of these: the call in the start, in the check and in the join, and the comparison of the rosters, of a founding's whole roster and of the saved network.
+Neither covers the keys of a later roster. `handover_erases_retired_keys_and_abandoned_attempts` now does, and was seen to fail without that comparison.

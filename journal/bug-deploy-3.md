@@ -9,3 +9,4 @@ Found by a model-run test that kept `roster.key` open. After a corrected bit and
 **Cost.** None.
 
 **Test.** `erasure_overwrites_the_first_copy_after_a_repair_or_a_repeated_write` in `qcf-ceremony`.
+Each of its cases was seen to fail without its half of the fix.

@@ -11,3 +11,4 @@ Found by a model-run test that ran the check beside repeated reshares. It advise
 **Cost.** A server that stops between the erasure and the write of its change fails the check until its next start, unless a relay supplies the change.
 
 **Test.** `check_reports_a_lost_share_beside_a_pending_reshare_unless_its_handover_is_saved_meanwhile`.
+It was seen to fail with the first fix's warning, and without the second read of the changes.

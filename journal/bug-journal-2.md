@@ -9,3 +9,4 @@ A lead of a model's reading, shown by the simulation below. With readers on each
 **Cost.** At full load a round that has missed its quorum is not retried, so its readers wait for a block.
 
 **Test.** `attestations_resume_after_a_delay_spike_under_full_read_load` in the simulation.
+Without the fix it failed with 0% attested. `retries_get_only_the_rate_that_new_rounds_leave` tests the rate itself, and without the fix counted 83 and 140 requests a second in place of 20.

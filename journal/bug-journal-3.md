@@ -9,3 +9,4 @@ A lead of a model's reading, shown by a model-run test. A server, a relay and a 
 **Cost.** A mix that dies before every release has no counter that resets, and is noticed only through its failed scrapes.
 
 **Test.** The `Restarting` cases of `packaging/test_alerts.py`.
+With the three rules removed, all six cases failed. With either half of each expression removed, the three cases of that half failed.

@@ -135,6 +135,10 @@ fn handover_erases_retired_keys_and_abandoned_attempts() {
     }
     assert!(server.keys.load_roster_keys(old).unwrap().is_none());
     assert!(server.keys.load_roster_keys(&current).unwrap().is_some());
+    // Only the master public key now names the network.
+    server.keys.check_network(&network).unwrap();
+    let other = qcf_protocol::testing::TestNetwork::new(4, 2, 1).network;
+    assert_error(server.keys.check_network(&other), "rosters belongs to another network");
 }
 
 #[test]

@@ -309,6 +309,27 @@ mod tests {
     }
 
     #[test]
+    fn retries_get_only_the_rate_that_new_rounds_leave() {
+        let Scenario { mut fixture, mut attester, .. } = Scenario::new();
+        let mut answers = Vec::new();
+        // No server signs, so each round is soon due for a retry. The round interval is 50 ms.
+        let mut count_requests = |has_readers: bool| {
+            let mut request_count = 0;
+            for index in 0..100 {
+                if has_readers {
+                    let (reply, answer) = oneshot::channel();
+                    attester.insert_nonce(Nonce([index; 32]), reply);
+                    answers.push(answer);
+                }
+                fixture.advance_time(10);
+                request_count += attester.take_requests(&fixture.epoch, &fixture.time).len();
+            }
+            (request_count, attester.rounds.len())
+        };
+        assert_eq!([true, false].map(&mut count_requests), [(20, 21); 2]);
+    }
+
+    #[test]
     fn rounds_are_paced_and_one_without_a_quorum_is_retried_while_its_reader_waits() {
         let Scenario { mut fixture, mut attester, answer, .. } = Scenario::new();
         let (reply, later_answer) = oneshot::channel();
