@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, OpenOptions, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
     path::Path,
 };
 
@@ -12,6 +12,10 @@ use qcf_files::{
     read_document, read_network_file, sync_parent, verify_network_file, write_atomically,
 };
 use qcf_protocol::Network;
+use rustix::{
+    fs::{Access, StatVfsMountFlags, access, statvfs},
+    io::Errno,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -100,6 +104,31 @@ pub(crate) fn erase_path(path: &Path) -> Result<(), Error> {
     }
 }
 
+/// Fails if [`erase_path`] would fail at or below `path` for the user `user_id`. Modes do not count,
+/// since the erasure changes them.
+pub(crate) fn check_erasable(path: &Path, user_id: u32) -> Result<(), Error> {
+    let metadata = match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.map_err(Error::wrap_io(path))?,
+    };
+    let mount = statvfs(path).map_err(io::Error::from).map_err(Error::wrap_io(path))?;
+    let cause = if user_id != 0 && metadata.uid() != user_id {
+        format!("its owner is user {}, and that of the identity key is {user_id}", metadata.uid())
+    } else if mount.f_flag.contains(StatVfsMountFlags::RDONLY) {
+        "it is on a read-only mount".into()
+    } else if access(path, Access::WRITE_OK) == Err(Errno::PERM) {
+        "it is immutable".into()
+    } else if metadata.is_dir() {
+        let mut entries = fs::read_dir(path).map_err(Error::wrap_io(path))?;
+        return entries.try_for_each(|entry| {
+            check_erasable(&entry.map_err(Error::wrap_io(path))?.path(), user_id)
+        });
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(format!("the server cannot erase {}: {cause}", path.display())))
+}
+
 fn grant_owner_access(path: &Path) -> io::Result<fs::Metadata> {
     let metadata = fs::symlink_metadata(path)?;
     let mode = if metadata.is_dir() { 0o700 } else { 0o600 };
@@ -136,6 +165,19 @@ mod tests {
     use std::fs::File;
 
     use super::*;
+
+    #[test]
+    fn read_only_file_is_erasable_only_for_its_owner_and_root() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("roster.key");
+        fs::write(&path, b"secret").unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o400)).unwrap();
+        let owner_id = fs::metadata(&path).unwrap().uid();
+        check_erasable(directory.path(), owner_id).unwrap();
+        check_erasable(directory.path(), 0).unwrap();
+        let message = check_erasable(&path, owner_id + 1).unwrap_err().to_string();
+        assert!(message.contains("roster.key: its owner is user"), "{message}");
+    }
 
     #[test]
     fn erasure_of_one_file_makes_its_directory_writable() {

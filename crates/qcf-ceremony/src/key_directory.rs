@@ -12,6 +12,7 @@
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -19,12 +20,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, multisig};
 use qcf_files::write_atomically;
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
+use qcf_store::is_media_error;
 use zeroize::Zeroizing;
 
 use crate::{
     Error,
     attempt::{Attempt, Terms},
-    files::{create_private_directory, create_signing_key, load_network, load_signing_key},
+    files::{
+        check_erasable, create_private_directory, create_signing_key, load_network,
+        load_signing_key,
+    },
     key_file::{is_damaged, read_private, repair_file, write_private},
     plan::Plan,
 };
@@ -184,6 +189,14 @@ impl KeyDirectory {
         Ok(())
     }
 
+    /// Fails if the server could not erase the files of a ceremony. It takes the owner of the identity
+    /// key for the server's user, since the caller may be root.
+    pub fn check_erasable(&self) -> Result<(), Error> {
+        let path = self.path.join(IDENTITY_FILE);
+        let user_id = fs::metadata(&path).map_err(Error::wrap_io(&path))?.uid();
+        check_erasable(&self.path.join(ROSTER_DIRECTORY), user_id)
+    }
+
     /// Returns whether there are files of a reshare that has not applied in `config`.
     pub fn has_later_reshare(&self, config: &Config) -> Result<bool, Error> {
         Ok(!self.list_attempts(|version| version > config.roster.version)?.is_empty())
@@ -237,10 +250,17 @@ impl KeyDirectory {
         Ok(false)
     }
 
-    /// Returns the network that was last saved here, which is none before its first change.
+    /// Returns the network that was last saved here, which is none before its first change. A file on a
+    /// bad sector is damaged.
     pub fn load_network(&self) -> Result<Option<Network>, Error> {
         let path = self.path.join(NETWORK_FILE);
-        path.try_exists().map_err(Error::wrap_io(&path))?.then(|| load_network(&path)).transpose()
+        let exists = path.try_exists().map_err(Error::wrap_io(&path))?;
+        match exists.then(|| load_network(&path)).transpose() {
+            Err(Error::Io { path, source }) if is_media_error(&source) => {
+                Err(Error::InvalidFile { path, reason: source.to_string() })
+            }
+            result => result,
+        }
     }
 
     /// Returns the transitions of [`Self::load_network`].

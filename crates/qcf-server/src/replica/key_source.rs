@@ -143,6 +143,21 @@ mod tests {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn unreadable_saved_transitions_fail_no_start_and_the_next_save_heals_them() {
+        let (directory, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let keys = KeyDirectory::create(directory.path()).unwrap();
+        let epoch = fixture.create_next_epoch(&fixture.build_last_block(fixture.get_parameters()));
+        // A read at offset 0 fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", directory.path().join("network.toml"))
+            .unwrap();
+        keys.check_network(&epoch.network).unwrap();
+        assert!(KeySource::load_transitions(&keys).unwrap().is_empty());
+        keys.save_transitions(&epoch.network).unwrap();
+        assert_eq!(keys.load_transitions().unwrap().len(), 1);
+    }
+
     #[test]
     fn a_flipped_bit_in_the_saved_transitions_fails_no_start_and_the_next_save_heals_it() {
         let (directory, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));

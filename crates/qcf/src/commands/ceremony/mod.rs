@@ -81,6 +81,7 @@ pub struct AssembleArguments {
 }
 
 pub fn run(command: Command) -> CommandResult {
+    crate::runtime::disable_core_dumps()?;
     match command {
         Command::Assemble(arguments) => assemble_founding(*arguments),
         Command::Inspect { file } => Ok(describe_founding(&load_new_founding(&file)?)),

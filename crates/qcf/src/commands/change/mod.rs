@@ -109,6 +109,7 @@ pub struct ConnectionArguments {
 }
 
 pub fn run(command: Command) -> CommandResult {
+    crate::runtime::disable_core_dumps()?;
     match command {
         Command::Propose(arguments) => propose::run(*arguments),
         Command::Inspect(arguments) => {

@@ -1,20 +1,30 @@
 //! `qcf server export-network`.
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use qcf_ceremony::{KeyDirectory, load_network, save_network};
 use qcf_protocol::Network;
 use qcf_server::config::ServerConfig;
+use serde::Deserialize;
 use serde_json::json;
 
 use super::ConfigArguments;
 use crate::{
+    admin_client::fetch_status,
     operator::connect_to_network,
     outcome::{CommandResult, OrBadInput, Report},
     runtime::block_on,
 };
+
+/// A server writes a change after a snapshot, which can take 10 s on a slow disk.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -29,6 +39,7 @@ pub fn run(Arguments { server, output }: Arguments) -> CommandResult {
     let config = ServerConfig::load_for_production(&server.config).or_bad_input()?;
     let network = load_latest_network(&config)?;
     let network = block_on(async { Ok(add_later_changes(network).await) })?;
+    let network = wait_for_running_epoch(&config, network)?;
     save_network(&output, &network).or_bad_input()?;
     let epoch = network.get_config().epoch;
     let text = format!("Wrote the network file of epoch {epoch} to {}.", output.display());
@@ -47,6 +58,27 @@ async fn add_later_changes(mut network: Network) -> Network {
         }
         network = Network::clone(&latest);
     }
+}
+
+/// Returns `network`, unless the running server is in a later epoch. The gateways may be unreachable,
+/// or have another wire version.
+fn wait_for_running_epoch(config: &ServerConfig, mut network: Network) -> Result<Network> {
+    #[derive(Deserialize)]
+    struct EpochStatus {
+        epoch: u64,
+    }
+    let epoch = fetch_status(config.admin_listen).map_or(0, |EpochStatus { epoch }| epoch);
+    let deadline = Instant::now() + WRITE_TIMEOUT;
+    while network.get_config().epoch < epoch {
+        ensure!(
+            Instant::now() < deadline,
+            "the server is in epoch {epoch}, and neither key_directory nor a gateway has that \
+             change yet; try again, or export on another server"
+        );
+        sleep(WRITE_POLL_INTERVAL);
+        network = load_latest_network(config)?;
+    }
+    Ok(network)
 }
 
 /// Adds the changes that the server has seen to its network file.

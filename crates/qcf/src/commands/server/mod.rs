@@ -35,6 +35,10 @@ pub struct ConfigArguments {
 }
 
 pub fn run(command: Command) -> CommandResult {
+    // The service manager sets the limits of the server itself.
+    if !matches!(command, Command::Run(_)) {
+        crate::runtime::disable_core_dumps()?;
+    }
     match command {
         Command::Init(arguments) => init::run(arguments),
         Command::Run(arguments) => run::run(&arguments.config),

@@ -1,6 +1,14 @@
 //! The commands that read a server's key directory.
 
-use std::{fs, process::Command, thread};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    os::unix::fs::symlink,
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
 
 use qcf::cluster::ServerState;
 
@@ -46,6 +54,31 @@ fn export_includes_a_change_that_the_server_has_not_written() {
     cluster.get_server(0).unwrap().stop().unwrap();
     cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
     (1..4).for_each(|index| wait_for_change(&cluster, index));
+    let command = QcfCommand::new(&["server", "export-network"])
+        .with_option("--config", cluster.get_server(0).unwrap().get_config_file())
+        .with_option("--output", cluster.get_path("exported.toml"));
+    assert_eq!(command.run_json().expect_json(0)["epoch"], 1);
+}
+
+/// The gateways of an earlier release supply no change, like those of this stopped cluster.
+#[test]
+fn export_waits_until_the_running_server_has_written_its_epoch() {
+    let cluster = TestCluster::launch(4);
+    let config = cluster.load_server_config(0).unwrap();
+    let first_network = fs::read(&config.network_file).unwrap();
+    cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
+    wait_for_change(&cluster, 0);
+    cluster.stop().unwrap();
+    fs::write(&config.network_file, first_network).unwrap();
+    let (path, moved_path) = (config.key_directory.join("network.toml"), cluster.get_path("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    let admin_listener = TcpListener::bind(config.admin_listen).unwrap();
+    thread::spawn(move || {
+        let mut stream = admin_listener.accept().unwrap().0;
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 11\r\n\r\n{\"epoch\":1}").unwrap();
+        fs::rename(moved_path, path).unwrap();
+    });
     let command = QcfCommand::new(&["server", "export-network"])
         .with_option("--config", cluster.get_server(0).unwrap().get_config_file())
         .with_option("--output", cluster.get_path("exported.toml"));
@@ -158,4 +191,54 @@ fn check_reports_no_damage_of_a_file_that_is_being_erased() {
     let cluster = TestCluster::launch(4);
     cluster.stop().unwrap();
     assert_keys_pass_during_erasure(&cluster, || {});
+}
+
+#[test]
+fn check_names_a_key_file_of_another_owner() {
+    let cluster = TestCluster::launch(4);
+    cluster.stop().unwrap();
+    let directory = cluster.load_server_config(0).unwrap().key_directory;
+    let attempt = directory.join("rosters").read_dir().unwrap().next().unwrap().unwrap().path();
+    let path = attempt.join("other.key");
+    // Only root can change an owner. Any other user links to a file of root.
+    if rustix::process::geteuid().is_root() {
+        let status = Command::new("chown").args(["-R", "1"]).arg(&directory).status();
+        assert!(status.unwrap().success());
+        assert_eq!(check_keys(&cluster)["result"], "ok");
+        fs::write(&path, "").unwrap();
+    } else {
+        symlink("/bin/sh", &path).unwrap();
+    }
+    let keys = check_keys(&cluster);
+    assert_eq!(keys["result"], "failed", "{keys}");
+    assert!(keys["detail"].as_str().unwrap().contains("other.key: its owner is user 0"), "{keys}");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn commands_that_load_keys_cannot_dump_core() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("input.toml");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let commands = [
+        "server check --config input.toml",
+        "ceremony inspect input.toml",
+        "change inspect input.toml --network input.toml",
+    ];
+    for arguments in commands {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_qcf"));
+        let mut child = command.args(arguments.split(' ')).current_dir(&directory).spawn().unwrap();
+        // The command waits for a writer of its input.
+        let mut limit = String::new();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while limit != "0 0 bytes" && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(10));
+            let limits = fs::read_to_string(format!("/proc/{}/limits", child.id())).unwrap();
+            let row = limits.lines().find(|row| row.starts_with("Max core file size")).unwrap();
+            limit = Vec::from_iter(row.split_whitespace().skip(4)).join(" ");
+        }
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!(limit, "0 0 bytes", "{arguments}");
+    }
 }

@@ -3,7 +3,9 @@
 
 mod mail;
 
-use std::{cmp::max_by_key, fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
+use std::{
+    cmp::max_by_key, fs, io::ErrorKind, os::unix::fs::MetadataExt, path::Path, time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
@@ -164,6 +166,15 @@ fn check_key_modes(path: &Path, vote_directory: &Path) -> Result<()> {
     if path == vote_directory {
         return Ok(());
     }
+    let result = check_entry_modes(path, vote_directory);
+    // The server may have removed `path` since it was listed.
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        _ => result,
+    }
+}
+
+fn check_entry_modes(path: &Path, vote_directory: &Path) -> Result<()> {
     check_mode(path, KEY_MODE_MASK)?;
     // Only root can list the `lost+found` of a volume.
     if path.is_dir() && !path.ends_with("lost+found") {
@@ -270,6 +281,7 @@ fn open_intact_keys(key_directory: &Path) -> Result<KeyDirectory> {
 fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
     let keys = open_intact_keys(key_directory)?;
     keys.check_network(network)?;
+    keys.check_erasable()?;
     let identity = keys.load_identity()?.get_public_key();
     let roster = &network.get_config().roster;
     let (directory, version) = (key_directory.display(), roster.version);
@@ -364,6 +376,15 @@ mod tests {
         check_key_modes(keys, &votes).unwrap();
         fs::rename(keys.join("lost+found"), keys.join("rosters")).unwrap();
         assert!(check_key_modes(keys, &votes).is_err());
+    }
+
+    #[test]
+    fn entry_that_was_removed_since_its_listing_passes_and_a_dangling_link_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, votes] = ["roster.key", "votes"].map(|name| directory.path().join(name));
+        check_key_modes(&path, &votes).unwrap();
+        std::os::unix::fs::symlink("missing", &path).unwrap();
+        assert!(check_key_modes(&path, &votes).is_err());
     }
 
     #[test]
