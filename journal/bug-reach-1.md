@@ -25,4 +25,15 @@ At a host load of 155 to 160, the same script saved all 6,781 sends and the slow
 | Four runs of 30 s on those links, with a late generator | 160 to 250 | 5 to 18 | 83; 72; 54; 74 | 69; 50; 46; 70 |
 
 The last row measures a starved host, but all four pairs point the same way, and 12 of 18,000 fetches were stale or failed after the fix against 1 before. A delay that others' use of the CPU causes may
-prolong the drain. Overload of the CPU has yet to be compared on a quiet host. With relays at 4 Mbit/s and mixed load, two runs each completed 1,499 and 1,579 fetches against 1,459 and 1,516 before.
+prolong the drain. With relays at 4 Mbit/s and mixed load, two runs each completed 1,499 and 1,579 fetches against 1,459 and 1,516 before.
+
+**On a quiet host,** cceb0ea against 95351c0. The generator's p99 delay was at most 8 ms, and every fetch was fresh. The first two rows ran side by side, on 16 cores each.
+
+| Case | Goodput before | After | p99 wait before, s | After |
+|---|---|---|---|---|
+| `fetch 160 --relay-mbit 500 --duration-s 30` | 98 | 98 | 38 | 38 |
+| `fetch 1200 --server-cores 2 --duration-s 10` | 496 | 479 | 15 | 15 |
+| `fetch 700 --server-cores 1 --duration-s 10`, two pairs side by side and three alternating | 246; 152; 193; 165; 138 | 217; 141; 155; 138; 121 | 31; 46; 43; 44; 48 | 31; 41; 39; 40; 42 |
+
+So with seven servers on one core, goodput during the overload is 7 to 20% lower. In the three alternating pairs the longest gap in blocks was 4.8 to 10 s before and under 0.7 s after,
+so the core probably goes to consensus instead. The two commits differ by other fixes too.
