@@ -72,14 +72,12 @@ fn damage_on_every_server_heals_while_they_run_and_when_they_start() {
         serde_json::from_str::<Value>(&status).unwrap()["storage"][name].as_u64().unwrap()
     };
 
-    // The notice and the three requests fill the first extent, and each server loses another one.
+    // The mailbox's first extent has at least four records, and each server loses another one.
     // No checksum corrects a whole byte, so each repair needs a peer's copy.
+    let mailbox = source.run(&["address", ADDRESS]).expect_json(0)["mailbox"].as_u64().unwrap();
     let flip_record = |index: usize| {
-        flip_bits(
-            &list_files(&cluster, index, "period")[0],
-            4096 + 332 * index as u64 + 100,
-            u8::MAX,
-        );
+        let path = &list_files(&cluster, index, "period")[0];
+        flip_bits(path, find_extent_offset(path, mailbox) + 332 * index as u64 + 100, u8::MAX);
     };
     (0..4).for_each(flip_record);
     assert_eq!(reporter.fetch_notes(), notes);
@@ -98,8 +96,8 @@ fn damage_on_every_server_heals_while_they_run_and_when_they_start() {
     for (prefix, offset) in [("snapshot", 40), ("period", 0), ("segment", 10)] {
         cluster.kill_servers(&[0, 1, 2, 3]);
         for index in 0..4 {
-            flip_bits(&list_files(&cluster, index, prefix)[0], offset + index as u64, 1);
             flip_record(index);
+            flip_bits(&list_files(&cluster, index, prefix)[0], offset + index as u64, 1);
             cluster.start_server(index).unwrap();
         }
         for index in 0..4 {
@@ -150,6 +148,16 @@ fn list_files(cluster: &TestCluster, index: usize, prefix: &str) -> Vec<PathBuf>
     paths.retain(|path| path.file_name().unwrap().to_str().unwrap().starts_with(prefix));
     paths.sort();
     paths
+}
+
+/// Returns the offset of the first extent of `mailbox`. Another mailbox's cover may precede it.
+fn find_extent_offset(period_path: &Path, mailbox: u64) -> u64 {
+    const OWNER_TABLE_SIZE: usize = 4096;
+    const EXTENT_SIZE: usize = 10_696;
+    let content = fs::read(period_path).unwrap();
+    let (owners, _) = content[..OWNER_TABLE_SIZE].as_chunks();
+    let index = owners.iter().position(|&owner| u64::from(u32::from_le_bytes(owner)) == mailbox);
+    (OWNER_TABLE_SIZE + index.unwrap() * EXTENT_SIZE) as u64
 }
 
 fn flip_bits(path: &Path, offset: u64, mask: u8) {
