@@ -65,9 +65,16 @@ impl MixConfig {
     /// Returns the network file with the later configurations that the mix has verified. A damaged
     /// copy of those is logged and ignored.
     pub fn load_network(&self) -> Result<Network> {
-        let mut network = load_network(&self.network_file)?;
-        let (own, foreign): (Vec<_>, Vec<_>) = (self.load_states().into_iter().flatten())
-            .partition(|saved| saved.get_id() == network.get_id());
+        self.load_state().map(|(network, _)| network)
+    }
+
+    /// Like [`Self::load_network`], and also returns whether that result lacks configurations which the
+    /// mix has verified. Both come from one read of each copy, since a read error may be transient.
+    pub fn load_state(&self) -> Result<(Network, bool)> {
+        let (mut network, states) = (load_network(&self.network_file)?, self.load_states());
+        let has_lost_state = self.has_lost_state(&states);
+        let (own, foreign): (Vec<_>, Vec<_>) =
+            (states.into_iter().flatten()).partition(|saved| saved.get_id() == network.get_id());
         ensure!(
             foreign.is_empty() || !own.is_empty(),
             "data_directory {} belongs to another network than network_file {}",
@@ -76,13 +83,12 @@ impl MixConfig {
         );
         (own.iter().flat_map(Network::list_transitions))
             .try_for_each(|transition| network.add_transition(transition))?;
-        Ok(network)
+        Ok((network, has_lost_state))
     }
 
     /// Returns whether the mix has verified configurations and no intact copy of them. It writes
     /// them before any file of a slot.
-    pub fn has_lost_state(&self) -> bool {
-        let states = self.load_states();
+    fn has_lost_state(&self, states: &[Option<Network>]) -> bool {
         let has_files = |role| {
             self.data_directory
                 .join(role)

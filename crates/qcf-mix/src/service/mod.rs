@@ -131,7 +131,7 @@ impl Mix {
     }
 
     /// Returns `network` with every later configuration, once the servers give a fresh checkpoint. A
-    /// mix that [has lost](MixConfig::has_lost_state) those needs them to recover its slots.
+    /// mix that [has lost](MixConfig::load_state) those needs them to recover its slots.
     pub async fn fetch_network(config: &MixConfig, network: Network) -> Network {
         let core = create_core(config, network);
         while let Err(error) = core.start_operation().get_fresh_checkpoint().await {

@@ -41,8 +41,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
     daemon::exit_on_panic();
     daemon::start_thread_pool()?;
     let identity_key = config.load_identity_key().or_bad_file()?;
-    let mut network = config.load_network().or_bad_file()?;
-    if config.has_lost_state() {
+    let (mut network, has_lost_state) = config.load_state().or_bad_file()?;
+    if has_lost_state {
         network = block_on(async { Ok(Mix::fetch_network(&config, network).await) })?;
     }
     let mix = Mix::open(config, identity_key, network)?;

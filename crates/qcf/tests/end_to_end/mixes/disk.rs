@@ -74,6 +74,25 @@ fn mix_with_damaged_configurations_starts_and_serves_its_answers() {
 
 #[test]
 fn mix_without_its_configurations_fetches_them_before_it_reads_its_slots() {
+    check_start_after_a_change(|path| fs::remove_file(path).unwrap());
+}
+
+#[test]
+fn mix_whose_first_read_of_each_configuration_fails_fetches_them() {
+    // The first reader gets an empty FIFO, and every later one the intact file.
+    check_start_after_a_change(|path| {
+        let intact_path = path.with_extension("intact");
+        fs::rename(&path, &intact_path).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        std::thread::spawn(move || {
+            let _writer = fs::File::options().write(true).open(&path).unwrap();
+            fs::rename(intact_path, path).unwrap();
+        });
+    });
+}
+
+/// Asserts that an entry with a slot of a later configuration starts after `damage_copy` of each copy.
+fn check_start_after_a_change(damage_copy: fn(std::path::PathBuf)) {
     // A change applies two periods later.
     let (cluster, sender) = launch_cluster_with(2, |spec| spec.period_ms = 6000);
     let keys =
@@ -86,7 +105,7 @@ fn mix_without_its_configurations_fetches_them_before_it_reads_its_slots() {
     let directory = cluster.load_mix_config(index).unwrap().data_directory;
     cluster.list_mixes()[index].kill().unwrap();
     for name in ["network.toml", "network-copy.toml"] {
-        fs::remove_file(directory.join(name)).unwrap();
+        damage_copy(directory.join(name));
     }
     cluster.start_mix(index).unwrap();
     wait_until("the mix is active", || {
