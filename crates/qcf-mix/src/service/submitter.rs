@@ -11,7 +11,7 @@ use qcf_net::{core::Core, retry::Backoff};
 use qcf_protocol::{
     Descriptor, GroupSubmission, Receipt, RecordGroup, Rejection, Request, Response, ServerIndex,
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     gateways::Gateways,
@@ -67,7 +67,7 @@ impl Submitter {
         Self {
             core,
             exit_key,
-            gateways: Gateways::default(),
+            gateways: Gateways::with_zero_linger(),
             picker,
             uplink,
             reach: ServerReach::default(),
@@ -189,9 +189,15 @@ impl Submitter {
         let submission =
             GroupSubmission::new(&network, group.clone(), &server.identity_key, &self.exit_key);
         let request = Request::SubmitGroup(Box::new(submission));
-        let call = self.call_server(server, &request);
+        let Descriptor { identity_key, gateway_address, .. } = server;
+        let call = self.gateways.call_with_timeout(
+            identity_key,
+            gateway_address,
+            &request,
+            attempt_timeout,
+        );
         let round_trip = self.core.get_timing().round_trip;
-        let receipts = match timeout(attempt_timeout, call).await?? {
+        let receipts = match call.await? {
             Response::GroupReceipts(receipts) => receipts,
             Response::Rejected(rejection) => return Err(rejection.into()),
             _ => bail!("the response is of another kind"),
