@@ -169,10 +169,10 @@ impl Service {
         let (mut rejection, mut monitor) = (MixRejection::Closed, TransferMonitor::new(&link));
         while !Entry::is_expired(&self.clock.wait_for_time().await, slot) {
             let remaining_count = transfer.count_remaining_parts();
-            let result = transfer.resume().await;
-            if transfer.count_remaining_parts() < remaining_count {
-                monitor.record_progress();
-            } else if result.as_ref().is_err_and(is_call_failure) {
+            let result = transfer.resume(&mut monitor).await;
+            if transfer.count_remaining_parts() >= remaining_count
+                && result.as_ref().is_err_and(is_call_failure)
+            {
                 // An exit that is down confirms no key anyway, and must get offers once it is back.
                 let status = self.call_exit(slot, None, MixRequest::Status).await;
                 if !status.as_ref().is_err_and(is_call_failure) {

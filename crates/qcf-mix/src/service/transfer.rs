@@ -21,6 +21,7 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use super::{
     Service,
+    exit_reach::TransferMonitor,
     link_window::{LinkWindow, WindowLimits},
 };
 use crate::{AnswerDownload, Batch, Error, Result};
@@ -114,9 +115,9 @@ impl<'a> Transfer<'a> {
     }
 
     /// Continues until the answers are durable at the entry, or a call fails.
-    pub async fn resume(&mut self) -> Result<()> {
+    pub async fn resume(&mut self, monitor: &mut TransferMonitor<'_>) -> Result<()> {
         let calls = &self.calls;
-        move_parts(&calls.link.batch_parts, &mut self.unsent_indexes, |index| {
+        move_parts(&calls.link.batch_parts, &mut self.unsent_indexes, monitor, |index| {
             calls.send_part(index)
         })
         .await?;
@@ -124,7 +125,8 @@ impl<'a> Transfer<'a> {
         let copy_part = |index| calls.copy_part(download.clone(), index);
         // The exit holds a whole window of requests, so those parts take half a round trip.
         let result =
-            move_parts(&calls.link.answer_parts, &mut self.missing_indexes, copy_part).await;
+            move_parts(&calls.link.answer_parts, &mut self.missing_indexes, monitor, copy_part)
+                .await;
         if matches!(result, Err(Error::Rejected(MixRejection::Absent))) {
             self.unsent_indexes = list_batch_indexes(&calls.batch);
         }
@@ -200,6 +202,7 @@ fn list_batch_indexes(batch: &Batch) -> BTreeSet<u32> {
 async fn move_parts<T, F: Future<Output = Result<T>>>(
     window: &LinkWindow,
     indexes: &mut BTreeSet<u32>,
+    monitor: &mut TransferMonitor<'_>,
     move_part: impl Fn(u32) -> F,
 ) -> Result<()> {
     let (mut unstarted, mut moves, mut failure) = (indexes.clone(), FuturesUnordered::new(), None);
@@ -207,7 +210,10 @@ async fn move_parts<T, F: Future<Output = Result<T>>>(
         tokio::select! {
             biased;
             Some((index, result)) = moves.next() => match result {
-                Ok(_) => drop(indexes.remove(&index)),
+                Ok(_) => {
+                    indexes.remove(&index);
+                    monitor.record_progress();
+                }
                 // The exit's own word says more than a failed call.
                 Err(error) if is_call_failure(&error) => drop(failure.get_or_insert(error)),
                 Err(error) => failure = Some(error),
@@ -236,7 +242,7 @@ pub(super) fn is_call_failure(error: &Error) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::{fs::File, os::unix::fs::MetadataExt, pin::pin};
+    use std::{fs::File, os::unix::fs::MetadataExt, pin::pin, sync::atomic::Ordering::Relaxed};
 
     use futures::FutureExt;
     use qcf_protocol::{
@@ -245,19 +251,39 @@ mod tests {
         envelope::Part,
         testing::{START_MS, TestNetwork, create_mix_key, create_mixes},
     };
+    use tokio::time::sleep;
 
     use super::*;
     use crate::{AgreedTime, Mix, MixConfig};
 
     /// Lets every blocking step end between two polls, so that all parts' responses arrive together.
     async fn resume_in_lockstep(transfer: &mut Transfer<'_>) -> Result<()> {
-        let mut resume = pin!(transfer.resume());
+        let mut monitor = TransferMonitor::new(transfer.calls.link);
+        let mut resume = pin!(transfer.resume(&mut monitor));
         loop {
             let result = resume.as_mut().now_or_never();
             tokio::task::spawn_blocking(|| ()).await.unwrap();
             if let Some(result) = result {
                 return result;
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn first_moved_part_unblocks_the_link_while_later_parts_are_running() {
+        let (link, exit) =
+            (ExitLink::new(Duration::from_millis(100)), create_mix_key(0).get_public_key());
+        let (mut monitor, mut indexes) = (TransferMonitor::new(&link), BTreeSet::from([1, 100]));
+        monitor.record_failure(&exit);
+        sleep(Duration::from_secs(30)).await;
+        monitor.record_failure(&exit);
+        let move_part = |index: u32| sleep(Duration::from_secs(index.into())).map(Ok);
+        assert!(link.is_blocked.load(Relaxed));
+        tokio::select! {
+            _ = move_parts(&link.batch_parts, &mut indexes, &mut monitor, move_part) => {
+                panic!("part 100 has moved")
+            }
+            () = sleep(Duration::from_secs(2)) => assert!(!link.is_blocked.load(Relaxed)),
         }
     }
 
