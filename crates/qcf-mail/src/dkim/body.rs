@@ -4,11 +4,12 @@
 use mail_auth::{common::headers::Writable, dkim::Canonicalization};
 use mail_parser::decoders::html::html_to_text;
 use mailparse::{
-    MailHeader, MailHeaderMap, ParsedContentType, ParsedMail, parse_content_type, parse_headers,
-    parse_mail,
+    MailHeader, MailHeaderMap, ParsedContentType, ParsedMail, body::Body, parse_content_type,
+    parse_headers, parse_mail,
 };
 
 use super::{
+    headers::Headers,
     signed_data::extract_signed_content,
     wording::{has_ticket_number, is_classification_label, is_invisible, remove_images},
 };
@@ -52,11 +53,17 @@ pub(super) fn begins_with_proof(text: &str, proof: &ProofText, domain: &str) -> 
         && proof_end.is_some_and(|(offset, last)| !has_ticket_number(&text[offset + last.len()..]))
 }
 
-/// Returns the message with the body that a relaxed signature covers. Whoever presents it can add white
-/// space, which could turn the line after a part's headers into one more header.
+/// Returns the message as a relaxed signature covers it. Whoever presents it can add white space, which
+/// could change a MIME header's value, or turn the line after a part's headers into one more header.
 pub(super) fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
     let offset = raw_message.windows(4).position(|bytes| bytes == b"\r\n\r\n")? + 4;
-    let mut message = raw_message[..offset].to_vec();
+    let mut message = Vec::new();
+    for (name, value) in Headers::parse(raw_message).ok()?.iter() {
+        let words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+        message
+            .extend([name.as_bytes(), b":", &Vec::from_iter(words).join(&b' '), b"\r\n"].concat());
+    }
+    message.extend(b"\r\n");
     Canonicalization::Relaxed.canonical_body(&raw_message[offset..], 0).write(&mut message);
     Some(message)
 }
@@ -79,7 +86,7 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
             return None;
         }
     }
-    match part.ctype.mimetype.as_str() {
+    match get_keyword(&part.ctype.mimetype) {
         "text/plain" | "text/html"
             if has_hidden_ticket_number(&leaf[parse_headers(leaf).ok()?.1..]) =>
         {
@@ -96,11 +103,26 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
 
 /// Returns the displayed text of `part`, or `None` if it is undecodable or its source has a ticket number.
 fn decode_text_part(part: &ParsedMail) -> Option<String> {
-    if has_hidden_ticket_number(&part.get_body_raw().ok()?) {
+    // The library reads an encoding with white space or a comment as none.
+    let encoding = part.headers.get_first_value("Content-Transfer-Encoding");
+    let encoding = encoding.map(|value| get_keyword(&value).to_lowercase());
+    let body = &part.raw_bytes[parse_headers(part.raw_bytes).ok()?.1..];
+    let (source, text) = match Body::new(body, &part.ctype, &encoding) {
+        Body::Base64(it) | Body::QuotedPrintable(it) => {
+            (it.get_decoded().ok()?, it.get_decoded_as_string().ok()?)
+        }
+        Body::SevenBit(it) | Body::EightBit(it) => (body.to_vec(), it.get_as_string().ok()?),
+        Body::Binary(it) => (body.to_vec(), it.get_as_string().ok()?),
+    };
+    if has_hidden_ticket_number(&source) {
         return None;
     }
-    let text = part.get_body().ok()?;
-    Some(if part.ctype.mimetype == "text/html" { remove_markup(&text) } else { text })
+    Some(if get_keyword(&part.ctype.mimetype) == "text/html" { remove_markup(&text) } else { text })
+}
+
+/// Returns a MIME header's `value` without the white space around it, or a comment after it.
+fn get_keyword(value: &str) -> &str {
+    value.split('(').next().unwrap_or_default().trim()
 }
 
 /// Returns the first entity that is no multipart. The library would parse every part, and read the

@@ -42,3 +42,38 @@ async fn form_feed_does_not_hide_a_tag_of_the_signature() {
     let altered = signed.replacen("x=", "x\x0c=", 1);
     assert_eq!(fixture.get_refusal(&altered).await, Some(MalformedMessage));
 }
+
+#[tokio::test]
+async fn white_space_or_a_comment_in_a_signed_mime_header_does_not_change_the_text() {
+    let fixture = Fixture::start().await;
+    let names = [&HEADERS[..], &["Content-Type", "Content-Transfer-Encoding"]].concat();
+    let signer = fixture.create_signer("news.example", "main", &names);
+    let sign_text = |media_type: &str, encoding: &str, body: &str| {
+        let headers =
+            format!("Content-Type: {media_type}\r\nContent-Transfer-Encoding:{encoding}\r\n");
+        sign_with(&signer, &replace_body(&headers, body))
+    };
+    let encode_text = |text: &str| data_encoding::BASE64_MIME.encode(text.as_bytes());
+    let ticket = format!("{}\r\nTicket=C2=A0123\r\n", PROOF.get_body());
+    let response = sign_text("text/plain; charset=utf-8", " quoted-printable", &ticket);
+    let parts = [
+        format!("Content-Type: text/plain\r\n\r\n{}", PROOF.get_body()),
+        format!("Content-Transfer-Encoding:\r\n base64\r\n\r\n{}", encode_text("Ticket #4711")),
+    ];
+    let multipart = replace_entity(&build_multipart("mixed", "", &[&parts[0], &parts[1]]));
+    let proof = encode_text(&PROOF.get_body());
+    let cases = [
+        (response.replacen("quoted-printable", "quoted-printable ", 1), Some(AlteredText)),
+        (response.replacen(" quoted-printable", "\r\n\tquoted-printable", 1), Some(AlteredText)),
+        (response, Some(AlteredText)),
+        (sign_with(&signer, &multipart), Some(AlteredText)),
+        (sign_text("text/plain", "\r\n base64", &proof), None),
+        (sign_text("text/plain", " Base64 ", &proof), None),
+        (sign_text("text/plain (Plain text)", " base64 (encoded)", &proof), None),
+    ];
+    let mut refusals = Vec::new();
+    for (message, _) in &cases {
+        refusals.push(fixture.get_refusal(message).await);
+    }
+    assert_eq!(refusals, cases.map(|(_, expected)| expected));
+}
