@@ -7,8 +7,8 @@
 **Cause.** Each stall repeats the whole body beside an upload that has resumed, which halves the useful rate, and each upload waits for the earlier ones.
 All attempts of a call shared 5 minutes of link time, after which its server counted as silent.
 
-**Fix.** The upload of an email has 15 minutes of link time. On real processes, both clients with three stalls then registered in 500 s.
-Both with five stalls had their quorum of tokens at 509 s, and were still running when the script ended at 520 s.
+**Fix.** The upload of an email has 15 minutes of link time. On real processes, 4 of 4 clients with three stalls then registered, in 397 to 502 s, at a host load of 150 to 200.
+With five stalls, two were still running at the script's limit of 520 s, and in a run with a longer limit two registered in 527 and 529 s.
 
 **Other option.** Cancelling the copy that has sent less would save bytes. It was not tried: it changes the failover of every call, and a slower link would still meet the limit.
 

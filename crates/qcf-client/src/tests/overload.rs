@@ -103,3 +103,15 @@ async fn second_hedge_round_of_a_send_is_wider_unless_there_is_congestion() {
         assert_eq!(simulation.take_calls().len(), expected_count);
     }
 }
+
+/// journal/bug-upload-5.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "check its connection")]
+async fn overloaded_relays_are_not_described_as_a_fault_of_the_device() {
+    let (simulation, _) = create_simulation(4, 0);
+    simulation.set_all(Behavior::RelayOverloaded);
+    let error =
+        simulation.create_core().start_operation().get_fresh_checkpoint().await.unwrap_err();
+    let text = crate::explanation::describe_outage(&error);
+    assert!(text.contains("overloaded"), "{text}");
+}

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, net::SocketAddr, time::Duration};
 
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
-use qcf_net::transport::{RelayTransport, Transport};
+use qcf_net::transport::{ErrorKind, RelayTransport, Transport};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -87,7 +87,6 @@ async fn relay_that_hangs_behind_the_proxy_is_replaced_in_time_on_another_circui
 async fn microsocks_carries_requests_and_failures_name_their_party() {
     use std::process::Stdio;
 
-    use qcf_net::transport::ErrorKind;
     use tokio::process::Command;
 
     use crate::harness::wait_until;
@@ -165,4 +164,21 @@ async fn slow_dial_succeeds_although_the_proxy_greets_no_second_dial() {
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
     let result = transport.connect(&cluster.create_context()).await;
     assert!(result.is_ok(), "{:?}", result.err());
+}
+
+/// journal/bug-upload-4.md
+#[tokio::test]
+#[should_panic(expected = "no relay is available")]
+async fn proxy_that_hangs_after_its_first_request_is_blamed() {
+    let (cluster, mut proxy) = (Cluster::prepare(3), Node::reserve_port());
+    proxy.start(|listener| async move {
+        let (socket, _) = listener.accept().await?;
+        let (session, _) = Socks5ServerProtocol::accept_password_auth(socket, |_, _| true).await?;
+        let _request = session.read_command().await?;
+        std::future::pending::<anyhow::Result<()>>().await
+    });
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let error = transport.connect(&cluster.create_context()).await.unwrap_err();
+    assert!(matches!(error.kind, ErrorKind::ProxyUnavailable(_)), "{error}");
 }

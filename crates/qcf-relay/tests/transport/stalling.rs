@@ -197,6 +197,23 @@ async fn timeout_names_the_link_if_every_circuit_goes_silent() {
 /// Each stalled circuit may resume, and three uploads would overload the slowest link.
 #[tokio::test]
 async fn email_is_uploaded_on_two_circuits_at_most() {
+    assert_eq!(list_uploads_after_stalls(false).await, (false, true));
+}
+
+/// The repeats of younger calls would otherwise upload on a third circuit: journal/bug-upload-3.md.
+#[tokio::test]
+#[should_panic(expected = "a stalled attempt still uploads")]
+async fn last_attempt_of_an_upload_is_cancelled_if_it_stalls_beside_another() {
+    assert_eq!(
+        list_uploads_after_stalls(true).await,
+        (false, false),
+        "a stalled attempt still uploads"
+    );
+}
+
+/// Returns whether the second and the third circuit of an email still upload once the first has resumed.
+/// If `is_third_silent`, that is checked after the client has found the third one silent.
+async fn list_uploads_after_stalls(is_third_silent: bool) -> (bool, bool) {
     let (cluster, mut proxy) = (Cluster::start(1), Node::reserve_port());
     let circuits = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (sender, _reports) = tokio::sync::mpsc::unbounded_channel();
@@ -231,6 +248,10 @@ async fn email_is_uploaded_on_two_circuits_at_most() {
             }
         });
         let mut third = stall_circuit().await;
+        if is_third_silent {
+            // The client finds it silent after 9 s, and would close it after 19 s.
+            sleep(Duration::from_secs(12)).await;
+        }
         tokio::join!(is_uploading(&mut second), is_uploading(&mut third))
     };
     let (server, context) = (cluster.get_server(0), cluster.create_context());
@@ -245,6 +266,6 @@ async fn email_is_uploaded_on_two_circuits_at_most() {
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
     tokio::select! {
         result = transport.call(&server, &request, &context) => panic!("the call ended: {:?}", result.err()),
-        uploads = list_uploads => assert_eq!(uploads, (false, true)),
+        uploads = list_uploads => uploads,
     }
 }
