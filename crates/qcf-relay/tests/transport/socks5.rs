@@ -182,3 +182,23 @@ async fn proxy_that_hangs_after_its_first_request_is_blamed() {
     let error = transport.connect(&cluster.create_context()).await.unwrap_err();
     assert!(matches!(error.kind, ErrorKind::ProxyUnavailable(_)), "{error}");
 }
+
+/// journal/bug-upload-4.md
+#[tokio::test]
+#[should_panic(expected = "the stalled circuit is not replaced")]
+async fn dial_that_the_proxy_closes_beside_a_stalled_one_is_repeated() {
+    let cluster = Cluster::start(1);
+    let (mut proxy, (sender, _reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
+    let relays = vec![cluster.relays[0].get_address()];
+    proxy.start(|listener| async move {
+        let (socket, _) = listener.accept().await?;
+        let (session, _) = Socks5ServerProtocol::accept_password_auth(socket, |_, _| true).await?;
+        let _request = session.read_command().await?;
+        drop(listener.accept().await?);
+        serve_socks5(listener, relays, sender).await
+    });
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let result = transport.connect(&cluster.create_context()).await;
+    result.expect("the stalled circuit is not replaced");
+}
