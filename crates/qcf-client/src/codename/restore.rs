@@ -195,7 +195,11 @@ impl Transaction<'_> {
             (Mailbox::Reply(backup.id), schedule.get_retained_periods(time_ms));
         let first_period = *periods.start();
         self.put(&OpenRequest { id: backup.id, mailbox, key })?;
-        if let Some(subscription) = self.get::<Subscription>(&mailbox)? {
+        if let Some(mut subscription) = self.get::<Subscription>(&mailbox)? {
+            // A period without a cursor would be read from the start of the key's polling window, which is today.
+            for period in periods.filter(|period| *period >= subscription.first_open_period) {
+                subscription.cursors.entry(period).or_default();
+            }
             return self.put(&Subscription { due_time_ms: None, ..subscription });
         }
         let cursors = periods.map(|period| (period, 0)).collect();

@@ -260,3 +260,28 @@ async fn restore_finds_a_reply_that_an_earlier_release_skipped() {
     assert!(pair.ada.fetch_fresh().await.messages.is_empty());
     assert_eq!(restore_after_upgrade(&pair, &codename, &request_id).await, ["skipped"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_restore_in_a_later_period_skips_no_reply() {
+    let pair = Pair::new();
+    pair.advance_to(0, 25 * DAY_MS);
+    let codename = pair.ada.get_codename().await.unwrap();
+    let request_id = pair.send_requests(1).await[0];
+    let device = User::new(&pair.simulation);
+    device.restore_requests(&get_bob(), &codename).await.unwrap();
+    device.fetch_fresh().await;
+    pair.advance_to(1, 5 * DAY_MS);
+    pair.send_reply(&request_id, "answer").await;
+    for mailbox in 0..2 {
+        pair.simulation.add_invalid_records(LogId { period: 1, mailbox }, RECORD_COUNT);
+    }
+    pair.advance_to(2, 2 * DAY_MS);
+    assert_eq!(
+        device.restore_requests(&get_bob(), &codename).await.unwrap().request_ids,
+        [request_id]
+    );
+    let mailboxes = device.get_profile().list_mailboxes().unwrap();
+    let decoy = mailboxes.into_iter().find(|it| *it != Mailbox::Reply(request_id)).unwrap();
+    device.fetch(&FetchOptions::default().with_mailbox(decoy)).await.unwrap();
+    assert_eq!(list_notes(&device.fetch_fresh().await), ["answer"]);
+}
