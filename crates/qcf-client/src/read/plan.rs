@@ -104,6 +104,12 @@ impl Client {
             None => self.profile.read(|it| find_unreported_mailbox(it, selection))?,
         };
         let Some(first_mailbox) = first_mailbox else {
+            // A search can find a receipt after the last fetch that had a mailbox.
+            if !matches!(selection, Selection::One(_))
+                && let Some(time) = rows.agreed_time
+            {
+                self.profile.write(|it| it.erase_expired_notes(time.time_ms))?;
+            }
             return Err(selection.describe_missing_mailbox().into());
         };
         let allowance = snapshot.get_queue_allowance(credit_count);

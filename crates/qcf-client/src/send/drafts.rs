@@ -301,9 +301,12 @@ impl Transaction<'_> {
     /// replies to them can still be read. The note of any other outcome may be the only copy.
     pub(crate) fn erase_expired_notes(&self, time_ms: u64) -> StorageResult<()> {
         for mut sent in self.list::<SentDraft>()? {
-            let status = self.get::<OutboxEntry>(&sent.record_id)?.map(|entry| entry.status);
-            let Some(SendStatus::Saved(proof)) = status else { continue };
-            if time_ms < proof.checkpoint.header.time_ms.saturating_add(NOTE_RETENTION_MS) {
+            let Some(entry) = self.get::<OutboxEntry>(&sent.record_id)? else { continue };
+            let SendStatus::Saved(proof) = &entry.status else { continue };
+            // The receipt of a search has the time of that search.
+            let expiry_ms = u64::from(entry.submission.record.get_expiry_s()) * 1000;
+            let saved_time_ms = proof.checkpoint.header.time_ms.min(expiry_ms);
+            if time_ms < saved_time_ms.saturating_add(NOTE_RETENTION_MS) {
                 // The remaining drafts were sent later.
                 break;
             }

@@ -187,3 +187,26 @@ async fn note_of_a_refused_entry_is_on_one_list_of_drafts_until_it_is_sent() {
     let _ = user.send_draft(&edited).await.unwrap();
     assert_eq!(list_drafts(), (vec![], vec![]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_search_keeps_no_saved_note_from_expiring() {
+    for is_searched_after_polling in [false, true] {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        let _ = send_into(&simulation, &user, MixBehavior::OmitReceipt).await;
+        let _ = user.send_saved(&get_ada(), "saved").await;
+        simulation.advance_time(9 * DAY_MS);
+        if !is_searched_after_polling {
+            user.search_unknown_records().await.unwrap();
+        }
+        simulation.advance_time(24 * DAY_MS);
+        assert!(user.fetch_fresh().await.completeness.mailboxes.is_empty());
+        if is_searched_after_polling {
+            assert_eq!(list_written_notes(&user), ["in flight"]);
+            user.search_unknown_records().await.unwrap();
+            let result = user.fetch(&Default::default()).await;
+            assert!(matches!(result, Err(Error::Input(InputError::NoMailbox))));
+        }
+        assert_eq!(list_written_notes(&user), [""; 0], "{is_searched_after_polling}");
+    }
+}
