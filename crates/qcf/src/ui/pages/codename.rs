@@ -2,7 +2,7 @@
 
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
-use qcf_client::{Address, BackupStatus, Codename, Error, Freshness, RestoreReport};
+use qcf_client::{Address, BackupStatus, Codename, Error, Freshness, InputError, RestoreReport};
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
@@ -136,20 +136,10 @@ async fn find_requests(
         Address::parse(address).map_err(|error| format!("The address is not valid: {error}."))?;
     let codename =
         Codename::parse(words).map_err(|error| format!("Nothing was restored: {error}."))?;
-    let describe_error = |error| match error {
-        Error::Timeout(error) => describe_outage(&error).to_owned(),
-        error => format!("The restore failed: {error}."),
-    };
     let report = app.client.restore_requests(&address, &codename).await.map_err(describe_error)?;
-    let cause = match app.polling.fetch_now(&app.client).await {
-        Err(error) => describe_error(error),
-        Ok(()) if report.freshness != Freshness::Fresh => {
-            "The search did not finish, so requests may be missing: too few servers are working, or the download was cut short. Try again: it continues where it stopped.".to_owned()
-        }
-        Ok(()) if report.request_ids.is_empty() => {
-            format!("This codename has no request to that address. {NO_BACKUP_FOUND_ADVICE}")
-        }
-        Ok(()) => return Ok(report),
+    let fetched = app.polling.fetch_now(&app.client).await;
+    let Some(cause) = describe_problem(report.freshness, report.request_ids.len(), fetched) else {
+        return Ok(report);
     };
     Err(match report.request_ids.len() {
         0 => cause,
@@ -158,6 +148,32 @@ async fn find_requests(
             describe_adoption(report.is_codename_adopted)
         ),
     })
+}
+
+/// `fetched` is the result of the fetch that has followed the search.
+fn describe_problem(
+    freshness: Freshness,
+    request_count: usize,
+    fetched: Result<(), Error>,
+) -> Option<String> {
+    match fetched {
+        // An unfinished search opens no mailbox.
+        Err(error) if !matches!(error, Error::Input(InputError::NoMailbox)) => Some(describe_error(error)),
+        _ if freshness != Freshness::Fresh => Some(
+            "The search did not finish, so requests may be missing: too few servers are working, or the download was cut short. Try again: it continues where it stopped.".to_owned(),
+        ),
+        _ if request_count == 0 => {
+            Some(format!("This codename has no request to that address. {NO_BACKUP_FOUND_ADVICE}"))
+        }
+        _ => None,
+    }
+}
+
+fn describe_error(error: Error) -> String {
+    match error {
+        Error::Timeout(error) => describe_outage(&error).to_owned(),
+        error => format!("The restore failed: {error}."),
+    }
 }
 
 fn describe_adoption(is_adopted: bool) -> &'static str {
@@ -174,5 +190,17 @@ fn render_restore_form(address: &str, words: &str) -> Markup {
             textarea #codename name="codename" rows="3" required { (words) }
             button { "Restore" }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unfinished_search_of_a_new_profile_is_named_as_that() {
+        let text =
+            describe_problem(Freshness::Stale, 0, Err(InputError::NoMailbox.into())).unwrap();
+        assert!(text.contains("it continues where it stopped"), "{text}");
     }
 }
