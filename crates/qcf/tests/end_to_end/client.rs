@@ -133,6 +133,26 @@ fn watch_shows_a_named_request_and_warns_of_another_device() {
 }
 
 #[test]
+fn watch_warns_of_a_device_whose_notice_another_command_has_listed() {
+    let cluster = TestCluster::launch(4);
+    let ada = register_client(&cluster, "ada", ADA);
+    register_client(&cluster, "intruder", ADA);
+    ada.run(&["fetch"]).expect_json(0);
+    let devices = ada.run(&["devices"]).expect_json(0)["devices"].take();
+    let id = get_id(devices.as_array().unwrap().iter().find(|it| it["is_own"] == false).unwrap());
+    ada.run(&["devices", "--trust", id]).expect_json(0);
+    let output_path = cluster.get_path("watch.txt");
+    let mut watch = ada.build_command(&["watch", "--interval-s", "1"]).0;
+    watch.stdout(Stdio::null()).stderr(fs::File::create(&output_path).unwrap());
+    let _watch = KillOnDrop(watch.spawn().unwrap());
+    let has_output = |text| fs::read_to_string(&output_path).unwrap().contains(text);
+    wait_until("the watch has started", || has_output("Ctrl-C stops"));
+    assert!(!has_output("Another device registered"));
+    ada.run(&["devices", "--distrust", id]).expect_json(0);
+    wait_until("watch prints the warning", || has_output("Another device registered"));
+}
+
+#[test]
 fn without_a_quorum_a_send_is_refused_and_a_fetch_is_stale() {
     let cluster = TestCluster::launch(4);
     let (reporter, source) =

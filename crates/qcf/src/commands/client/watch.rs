@@ -1,10 +1,20 @@
 //! `qcf watch`.
 
-use std::{collections::BTreeMap, io, sync::mpsc, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use qcf_client::{Completeness, Digest, Freshness, Listing, Mailbox, Message, WatchEvent};
+use qcf_client::{Completeness, Digest, Freshness, Listing, Mailbox, Message, Profile, WatchEvent};
 use serde::Serialize;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -21,8 +31,8 @@ use crate::{
     runtime::{block_on, listen_for_termination},
 };
 
-/// The events that wait for a blocked standard output. Later ones are dropped: the next fetch
-/// lists their messages, and waiting would make the schedule depend on them.
+/// The events that wait for a blocked standard output. Later reports of polls are dropped, since the
+/// next poll replaces them, and waiting would make the schedule depend on the output.
 const MAX_QUEUED_EVENT_COUNT: usize = 4096;
 /// The final JSON object lists this many messages at most.
 const MAX_LISTED_MESSAGE_COUNT: usize = 100_000;
@@ -50,7 +60,10 @@ struct WatchJson<'a> {
 /// Prints events, and each problem once while it lasts.
 struct Printer {
     format: Format,
+    profile: Profile,
     listing: Listing,
+    /// The foreign registrations, as they were last read.
+    notices: Vec<Message>,
     problems: BTreeMap<Mailbox, &'static str>,
     warnings: Vec<String>,
     /// Whether the profile was fresh when its completeness was last printed.
@@ -71,11 +84,13 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
         (completeness.mailboxes.len(), list_warnings(&completeness, &notices));
     warnings.iter().for_each(print_warning);
     let interval_s = arguments.interval_s;
-    let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
+    let (queue_event, mut events) = create_event_queue();
     let (end_sender, mut end_receiver) = oneshot::channel();
     let mut printer = Printer {
         format,
+        profile: profile.clone(),
         listing,
+        notices,
         problems: BTreeMap::new(),
         warnings,
         was_fresh: false,
@@ -84,7 +99,7 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
         fetch_count: 0,
     };
     thread::Builder::new().spawn(move || {
-        let result = receiver.into_iter().try_for_each(|event| printer.print_event(event));
+        let result = events.try_for_each(|event| printer.print_event(event));
         drop(end_sender.send(result.map(|()| printer)));
     })?;
     let printed = block_on(async move {
@@ -92,9 +107,7 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
         print_diagnostic(&format!(
             "Mailboxes: {mailbox_count}. Fetching each about every {interval_s} s; Ctrl-C stops."
         ));
-        let watch = client.watch(Duration::from_secs(interval_s.into()), move |event| {
-            drop(sender.try_send(event))
-        });
+        let watch = client.watch(Duration::from_secs(interval_s.into()), queue_event);
         tokio::select! {
             Err(error) = watch => return Err(convert_error(error)),
             printed = &mut end_receiver => return Ok(printed?),
@@ -118,6 +131,21 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let report = Report::new(json, text);
     let confirm = move || confirm_messages(&printer.listing, &list_ids(&printer.messages));
     Ok(Report { on_written: Some(Box::new(confirm)), ..report })
+}
+
+/// Returns a function that queues an event without waiting, and the queued events. It drops no messages:
+/// the watch has claimed them, so no other command lists them while it runs.
+fn create_event_queue() -> (impl Fn(WatchEvent) + Sync, impl Iterator<Item = WatchEvent> + Send) {
+    let ((sender, receiver), queued_count) = (mpsc::channel(), Arc::new(AtomicUsize::new(0)));
+    let shared_count = queued_count.clone();
+    let queue_event = move |event| {
+        let is_poll_report = matches!(event, WatchEvent::Fetched(_) | WatchEvent::Unreachable(..));
+        if !is_poll_report || shared_count.load(Relaxed) < MAX_QUEUED_EVENT_COUNT {
+            shared_count.fetch_add(1, Relaxed);
+            drop(sender.send(event));
+        }
+    };
+    (queue_event, receiver.into_iter().inspect(move |_| _ = queued_count.fetch_sub(1, Relaxed)))
 }
 
 fn list_ids(messages: &[Message]) -> Vec<Digest> {
@@ -177,7 +205,11 @@ impl Printer {
     }
 
     fn print_completeness(&mut self, completeness: &Completeness) {
-        let warnings = list_warnings(completeness, &[]);
+        // Another command may have listed a notice. The watch reports a profile that fails for good.
+        if let Ok(notices) = self.profile.list_foreign_registrations() {
+            self.notices = notices;
+        }
+        let warnings = list_warnings(completeness, &self.notices);
         let new_warnings: Vec<_> =
             warnings.iter().filter(|warning| !self.warnings.contains(warning)).collect();
         new_warnings.iter().for_each(print_warning);
@@ -187,5 +219,25 @@ impl Printer {
             print_diagnostic(&describe_completeness(completeness));
         }
         self.warnings = warnings;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_client::core::TimeoutError;
+
+    use super::*;
+
+    #[test]
+    fn blocked_output_drops_reports_of_polls_and_no_messages() {
+        let (queue_event, events) = create_event_queue();
+        for _ in 0..2 * MAX_QUEUED_EVENT_COUNT {
+            let error = TimeoutError { subject: "", timeout: Duration::ZERO, last_fault: None };
+            queue_event(WatchEvent::Unreachable(Mailbox::Own, error));
+        }
+        queue_event(WatchEvent::Messages(Vec::new()));
+        drop(queue_event);
+        let events = Vec::from_iter(events);
+        assert!(matches!(events[MAX_QUEUED_EVENT_COUNT..], [WatchEvent::Messages(_)]));
     }
 }
