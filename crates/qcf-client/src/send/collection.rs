@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
-    core::{FreshCheckpoint, MAX_CALL_DURATION, get_collection_interval},
+    core::{FreshCheckpoint, MAX_CALL_DURATION, TimeoutError, get_collection_interval},
     profile::{Entry, StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
 };
@@ -68,6 +68,8 @@ enum TurnResult {
     /// Holds `None` for a backup, and if the entry was deleted meanwhile.
     Final(Option<Box<OutboxEntry>>),
     RetryAt(Digest, Instant),
+    /// The link has failed, so no turn has run.
+    Unreachable(Box<TimeoutError>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,9 +97,18 @@ impl Client {
     /// outbox, oldest first. It uses the network only if a receipt is pending, and for
     /// [`MAX_CALL_DURATION`] at most.
     pub async fn resolve_outbox(&self) -> Result<Vec<OutboxEntry>, Error> {
-        self.check_proxy().await?;
-        self.collect_due_receipts(None, Caller::Outbox).await?;
+        self.collect_receipts().await?;
         Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
+    }
+
+    /// Like [`Self::resolve_outbox`], without the list. Returns the cause if it could not connect.
+    pub async fn collect_receipts(&self) -> Result<Option<TimeoutError>, Error> {
+        self.check_proxy().await?;
+        let results = self.collect_due_receipts(None, Caller::Outbox).await?;
+        Ok(results.into_iter().find_map(|result| match result {
+            TurnResult::Unreachable(error) => Some(*error),
+            _ => None,
+        }))
     }
 
     /// Collects the due receipts while `read` runs, and adds them to its report.
@@ -152,6 +163,7 @@ impl Client {
                 match result {
                     TurnResult::Final(entry) => entry.into_iter().for_each(&on_final),
                     TurnResult::RetryAt(id, time) => drop(retry_times.insert(id, time)),
+                    TurnResult::Unreachable(_) => {}
                 }
             }
             // The time of the next connection must not show how long an answer took to open.
@@ -185,7 +197,11 @@ impl Client {
                 .is_err_and(|error| error.is_link_failure() || caller == Caller::Sync)
             {
                 let time = Instant::now() + OUTAGE_RETRY_INTERVAL;
-                return Ok(entries.iter().map(|it| TurnResult::RetryAt(it.id, time)).collect());
+                let retries = entries.iter().map(|it| TurnResult::RetryAt(it.id, time));
+                let failure = checkpoint.err().filter(TimeoutError::is_link_failure);
+                return Ok(retries
+                    .chain(failure.map(|it| TurnResult::Unreachable(it.into())))
+                    .collect());
             }
             // Many collections would share a slow link, and all miss their timeouts.
             let (connection_count, round_count) = match is_link_slow {

@@ -197,17 +197,46 @@ fn profile_that_others_can_read_is_listed_on_a_read_only_disk() {
     qcf_client::Profile::open(&directory, None).unwrap();
     let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o644);
     fs::set_permissions(directory.path().join("profile.db"), permissions).unwrap();
-    let run_on_read_only_disk = |script: &str| {
+    if let Some(command) = build_read_only_command(directory.path(), "inbox") {
+        command.run_text().expect_json(0);
+    }
+}
+
+/// Returns `qcf NAME --json` on a read-only mount of `profile`, or `None` if that cannot be mounted.
+fn build_read_only_command(profile: &std::path::Path, name: &str) -> Option<QcfCommand> {
+    let build_command = |script: &str| {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--mount", "sh", "-c"]);
         command.arg(format!(r#"mount --bind -o ro "$1" "$1" && {script}"#));
-        command.arg(env!("CARGO_BIN_EXE_qcf")).arg(directory.path());
-        QcfCommand(command).run_text()
+        command.arg(env!("CARGO_BIN_EXE_qcf")).arg(profile);
+        QcfCommand(command)
     };
-    if run_on_read_only_disk("true").exit_code != Some(0) {
-        return eprintln!("skipped: this user cannot create a mount namespace");
+    if build_command("true").run_text().exit_code != Some(0) {
+        eprintln!("skipped: this user cannot create a mount namespace");
+        return None;
     }
-    run_on_read_only_disk(r#""$0" inbox --json --profile "$1""#).expect_json(0);
+    Some(build_command(&format!(r#""$0" {name} --json --profile "$1""#)))
+}
+
+#[test]
+fn outbox_lists_and_warns_if_it_cannot_store_or_collect_a_receipt() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    source.run(&["send", REPORTER, "--note", "tip", "--no-wait"]).expect_json(4);
+    let run_outbox = |command: QcfCommand| {
+        let output = command.run_text();
+        let has_warned = output.stderr.contains("could not be collected");
+        assert_eq!(output.expect_json(0)["entries"][0]["note"], "tip");
+        has_warned
+    };
+    let build_command = || build_read_only_command(&source.profile, "outbox");
+    if build_command().is_some() {
+        wait_until("the receipt is due", || {
+            run_outbox(build_command().unwrap().with_variable("QCF_NETWORK", &source.network_file))
+        });
+    }
+    qcf::cluster::kill_processes(&cluster.list_relays()).unwrap();
+    assert!(run_outbox(source.build_command(&["outbox", "--json"])));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use clap::Args;
 use qcf_client::{
     Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, OutboxEntry, Profile,
-    Recipient, SearchResult, SendStatus,
+    ProfileError, ProfileErrorKind, Recipient, SearchResult, SendStatus,
     explanation::{SAVED_COPY_TEXT, describe_entry, describe_search_result, describe_status},
 };
 use serde_json::{Value, json};
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_short_id},
-    outcome::{CommandError, CommandResult, Report},
+    outcome::{CommandError, CommandResult, Report, print_warning},
     progress::Progress,
     runtime::block_on,
     terminal::{escape_line, quote_text},
@@ -48,7 +48,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let _progress = Progress::start("collecting receipts");
         match &arguments.search {
             Some(prefix) => search_entries(&client, prefix.as_deref()).await,
-            None => client.resolve_outbox().await.map(|_| Vec::new()),
+            None => collect_receipts(&client).await.map(|()| Vec::new()),
         }
         .map_err(convert_error)
     })?;
@@ -85,6 +85,22 @@ pub fn format_search_command(id: &Digest) -> String {
 /// Returns what `qcf send --draft ID` needs to send `draft` as it is.
 pub fn get_named_option(draft: &Draft) -> &'static str {
     if draft.is_named() { " --named" } else { "" }
+}
+
+/// The outbox can be listed without a connection, and on a disk that takes no write.
+async fn collect_receipts(client: &Client) -> Result<(), Error> {
+    let cause = match client.collect_receipts().await {
+        Ok(None) => return Ok(()),
+        Ok(Some(error)) => error.to_string(),
+        Err(Error::Profile(error @ ProfileError { kind: ProfileErrorKind::Io(_), .. })) => {
+            error.to_string()
+        }
+        Err(error) => return Err(error),
+    };
+    print_warning(format!(
+        "the pending receipts could not be collected, so run this command again: {cause}"
+    ));
+    Ok(())
 }
 
 async fn search_entries(
