@@ -5,7 +5,14 @@
 //! of date after a power loss, and never overstates. While views are finalized it fits one sector,
 //! which no power loss tears. Otherwise it grows by 16 bytes with each file, which takes 8 KiB.
 
-use std::{collections::BTreeMap, fs, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    os::unix::fs::FileExt,
+    path::Path,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::Crc32;
@@ -15,6 +22,9 @@ use crate::vote_journal::{PAGE_SIZE, parse_epoch};
 
 /// In the journal's directory, beside the partitions.
 const FILE_NAME: &str = "synced-sizes";
+/// A read error that lasts longer counts as a bad sector, which only the next write repairs.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SyncedSizes {
@@ -27,11 +37,33 @@ pub(crate) struct SyncedSizes {
 impl SyncedSizes {
     /// A record that is missing, unreadable or damaged shows nothing.
     pub(crate) fn load(directory: &Path) -> Self {
+        Self::try_load(directory).unwrap_or_default()
+    }
+
+    /// Like [`Self::load`], and repeats a failed read for [`READ_TIMEOUT`].
+    pub(crate) fn load_with_retries(directory: &Path) -> Self {
+        let deadline = Instant::now() + READ_TIMEOUT;
+        loop {
+            match Self::try_load(directory) {
+                Ok(record) => return record,
+                Err(_) if Instant::now() < deadline => sleep(READ_RETRY_INTERVAL),
+                Err(error) => {
+                    tracing::error!(%error, "cannot read {FILE_NAME} of the vote journal, so a lost file may go unnoticed; check the disk");
+                    return Self::default();
+                }
+            }
+        }
+    }
+
+    fn try_load(directory: &Path) -> io::Result<Self> {
         let decode = |bytes: Vec<u8>| {
             let (checksum, content) = <(u32, Vec<u8>)>::deserialize(&mut &bytes[..]).ok()?;
             borsh::from_slice(&content).ok().filter(|_| Crc32::checksum(&content) == checksum)
         };
-        fs::read(directory.join(FILE_NAME)).ok().and_then(decode).unwrap_or_default()
+        match fs::read(directory.join(FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => Ok(decode(result?).unwrap_or_default()),
+        }
     }
 
     pub(crate) fn save(&self, directory: &Path) -> io::Result<()> {

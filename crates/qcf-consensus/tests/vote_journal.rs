@@ -247,6 +247,50 @@ fn missing_file_loses_its_view_if_the_record_was_unreadable_at_the_start() {
     ProcessContext::run(&lock, list_files).unwrap();
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn engine_waits_for_a_record_that_is_unreadable_for_a_second() {
+    check_loss_is_detected_after_read_error(Some(Duration::from_secs(1)));
+}
+
+/// The open part of recheck-5.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the server signed twice")]
+fn missing_write_loses_its_view_if_the_record_stays_unreadable() {
+    check_loss_is_detected_after_read_error(None);
+}
+
+/// Starts an engine whose file has lost its writes. Reads of the record fail for `error_duration`, or
+/// else until the engine has listed its files.
+#[cfg(target_os = "linux")]
+fn check_loss_is_detected_after_read_error(error_duration: Option<Duration>) {
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
+    damage_file(&get_journal_file(directory.path()), |content| content[PAGE_SIZE..].fill(0));
+    let [path, moved_path] = ["synced-sizes", "moved"].map(|name| directory.path().join(name));
+    fs::rename(&path, &moved_path).unwrap();
+    // A read at offset 0 fails with EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
+    let list_files = async |context: ProcessContext| {
+        if let Some(duration) = error_duration {
+            let path = path.clone();
+            std::thread::spawn(move || {
+                std::thread::sleep(duration);
+                fs::rename(moved_path, path).unwrap();
+            });
+        }
+        context.scan("v1-epoch-0").await.unwrap();
+    };
+    ProcessContext::run(&lock, list_files).unwrap();
+    drop(lock);
+    // The first sync after the listing would replace the record.
+    fs::remove_file(&path).unwrap();
+    let votes = run_engine(directory.path(), 2).unwrap();
+    assert!(!votes.contains(&notarize(2)), "the server signed twice");
+}
+
 /// A power loss can leave the record as it was two changes ago.
 #[test]
 fn record_of_a_removed_epoch_loses_no_view() {

@@ -15,8 +15,8 @@ use commonware_runtime::Error;
 use crate::{
     synced_sizes::SyncedSizes,
     vote_journal::{
-        Damage, FOLLOWER_SUFFIX, PAGE_SIZE, create_header, measure_file, parse_view, read_file,
-        repair_file, report_lost_view, report_missing_writes,
+        Damage, FOLLOWER_SUFFIX, PAGE_SIZE, create_header, get_partition, measure_file,
+        parse_epoch, parse_view, read_file, repair_file, report_lost_view, report_missing_writes,
     },
 };
 
@@ -32,6 +32,7 @@ pub(super) struct JournalFiles {
     descriptors: VecDeque<Descriptor>,
     synced_sizes: SyncedSizes,
     has_synced_earlier_writes: bool,
+    has_waited_for_record: bool,
 }
 
 /// Its offsets and sizes do not count the header.
@@ -58,7 +59,14 @@ impl JournalFiles {
     pub fn new(directory: &Path) -> Self {
         let (leases, descriptors, has_synced_earlier_writes) = Default::default();
         let (directory, synced_sizes) = (directory.to_owned(), SyncedSizes::load(directory));
-        Self { directory, leases, descriptors, synced_sizes, has_synced_earlier_writes }
+        Self {
+            directory,
+            leases,
+            descriptors,
+            synced_sizes,
+            has_synced_earlier_writes,
+            has_waited_for_record: false,
+        }
     }
 
     /// Creates the file if needed, and repairs damage that it got since the server started. It is durable with all its content on return.
@@ -110,7 +118,15 @@ impl JournalFiles {
     pub fn list_names(&mut self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         // A read error at the start may have been transient.
         if self.synced_sizes.partition.is_empty() {
-            self.synced_sizes = SyncedSizes::load(&self.directory);
+            // The first sync of an engine with a signer replaces the record.
+            let epoch = parse_epoch(Path::new(partition));
+            let has_signer = epoch.is_some_and(|epoch| partition == get_partition(epoch, true));
+            self.synced_sizes = if has_signer && !self.has_waited_for_record {
+                self.has_waited_for_record = true;
+                SyncedSizes::load_with_retries(&self.directory)
+            } else {
+                SyncedSizes::load(&self.directory)
+            };
         }
         if self.synced_sizes.partition == partition {
             report_missing_writes(&self.directory, &mut self.synced_sizes)
