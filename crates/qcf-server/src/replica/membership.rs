@@ -10,7 +10,7 @@ use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{Descriptor, Network, roster::get_quorum};
 
 use super::{
-    Completion, Mode, Replica,
+    Completion, KeySource, Mode, Replica,
     disk::spawn_blocking_task,
     handover::{CopyConditions, Report},
     messages::{RecoveryMessage, encode_message},
@@ -110,11 +110,7 @@ impl<E: Runtime> Replica<E> {
     pub(super) fn erase_keys_if_removed(&mut self) {
         if self.epoch.index.is_none() && self.epoch.number > 0 {
             let (keys, network) = (self.keys.clone(), self.epoch.network.clone());
-            let erase = move || {
-                keys.save_transitions(&network)?;
-                keys.erase_retired_keys(&network.get_config().roster)?;
-                Ok(Completion::Nothing)
-            };
+            let erase = move || save_removal(&*keys, &network).map(|()| Completion::Nothing);
             self.tasks.push(spawn_blocking_task(&self.context, erase).boxed());
         }
     }
@@ -156,5 +152,36 @@ impl<E: Runtime> Replica<E> {
             copied_record_count,
             total_record_count,
         }
+    }
+}
+
+/// Erases the keys even if the transitions cannot be saved, as on a full disk. A start without those
+/// is that of a member without keys.
+fn save_removal(keys: &dyn KeySource, network: &Network) -> anyhow::Result<()> {
+    let save_result = keys.save_transitions(network);
+    keys.erase_retired_keys(&network.get_config().roster)?;
+    save_result
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use qcf_ceremony::KeyDirectory;
+
+    use super::*;
+    use crate::replica::testing::Fixture;
+
+    #[test]
+    fn a_removed_server_erases_its_keys_although_it_cannot_save_the_change() {
+        let (directory, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let keys = KeyDirectory::create(directory.path()).unwrap();
+        let epoch = fixture.create_next_epoch(&fixture.build_last_block(fixture.get_parameters()));
+        let attempt = directory.path().join("rosters/0-retired");
+        fs::create_dir_all(&attempt).unwrap();
+        fs::write(attempt.join("seed.key"), "secret").unwrap();
+        fs::create_dir(directory.path().join("network.toml")).unwrap();
+        assert!(save_removal(&keys, &epoch.network).is_err());
+        assert!(!attempt.exists());
     }
 }
