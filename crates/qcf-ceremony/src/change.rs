@@ -216,6 +216,8 @@ impl ChangeFile {
                 linger
             }
         };
+        // The operator may have joined another reshare while this one waited.
+        keys.withdraw_other_consents(&attempt)?;
         attempt.store_consent()?;
         Ok(linger)
     }

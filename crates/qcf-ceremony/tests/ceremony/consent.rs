@@ -1,6 +1,6 @@
 //! Which reshare a server would hand over to, and when it erases the others.
 
-use std::{fs, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use qcf_ceremony::*;
 use qcf_protocol::{Config, Network, Roster};
@@ -39,6 +39,30 @@ fn joining_a_retry_withdraws_the_consent_to_the_earlier_reshare() {
     assert!(server.keys.withdraw_consent(&digest).unwrap());
     assert!(!server.keys.withdraw_consent(&digest).unwrap());
     assert_eq!(load_pending_roster(server, config), None);
+}
+
+#[test]
+fn join_that_completes_last_leaves_the_only_consent() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
+    let (server, second) = (&servers[0], propose_approved_reshare(&network, &servers));
+    let mut first = ChangeFile::load(&server.get_path("change.toml")).unwrap();
+    let count_files = |name| server.list_key_files().iter().filter(|it| it.ends_with(name)).count();
+    let rosters = server.get_path("keys/rosters");
+    let seed = rosters.join(format!("1-{}/seed.key", second.get_proposal().compute_digest()));
+    let join_second = |server: &Server| {
+        second.clone().join(&network, &server.keys, server.get_options()).unwrap().wait_for_peers()
+    };
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| join_second(server));
+        while !seed.exists() && !waiting.is_finished() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        first.join(&network, &server.keys, server.get_options()).unwrap();
+        run_concurrently(&servers[1..], join_second);
+    });
+    assert_eq!(count_files("consent"), 1);
 }
 
 #[test]
