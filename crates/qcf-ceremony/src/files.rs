@@ -118,6 +118,8 @@ pub(crate) fn check_erasable(path: &Path, user_id: u32) -> Result<(), Error> {
         "it is on a read-only mount".into()
     } else if access(path, Access::WRITE_OK) == Err(Errno::PERM) {
         "it is immutable".into()
+    } else if path.is_symlink() && !metadata.is_dir() {
+        "it is a symbolic link, whose target would remain".into()
     } else if metadata.is_dir() {
         let mut entries = fs::read_dir(path).map_err(Error::wrap_io(path))?;
         return entries.try_for_each(|entry| {
@@ -142,7 +144,7 @@ fn grant_owner_access(path: &Path) -> io::Result<fs::Metadata> {
 fn erase_existing_path(path: &Path) -> io::Result<()> {
     let metadata = grant_owner_access(path)?;
     // The removal writes to the parent.
-    let _ = path.parent().map(grant_owner_access);
+    let _ = path.parent().map(|parent| grant_owner_access(&parent.canonicalize()?));
     if metadata.is_dir() {
         for entry in fs::read_dir(path)? {
             erase_path(&entry?.path()).map_err(io::Error::other)?;
@@ -162,7 +164,7 @@ fn erase_existing_path(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
+    use std::{fs::File, os::unix::fs::symlink};
 
     use super::*;
 
@@ -177,6 +179,35 @@ mod tests {
         check_erasable(directory.path(), 0).unwrap();
         let message = check_erasable(&path, owner_id + 1).unwrap_err().to_string();
         assert!(message.contains("roster.key: its owner is user"), "{message}");
+    }
+
+    #[test]
+    fn linked_directory_is_made_writable_and_a_linked_file_fails_the_check() {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, link] = ["volume", "rosters"].map(|name| root.path().join(name));
+        fs::create_dir_all(directory.join("0-retired")).unwrap();
+        symlink(&directory, &link).unwrap();
+        check_erasable(&link, 0).unwrap();
+        fs::set_permissions(&directory, Permissions::from_mode(0o500)).unwrap();
+        erase_path(&link.join("0-retired")).unwrap();
+        // Root may write regardless of the mode.
+        assert_eq!(fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
+        fs::write(root.path().join("share"), b"secret").unwrap();
+        symlink(root.path().join("share"), link.join("roster.key")).unwrap();
+        let message = check_erasable(&link, 0).unwrap_err().to_string();
+        assert!(message.contains("roster.key: it is a symbolic link"), "{message}");
+    }
+
+    /// The open part of recheck-4.
+    #[test]
+    #[should_panic(expected = "the target still holds the secret")]
+    fn erasure_overwrites_the_target_of_a_linked_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [target, link] = ["share", "roster.key"].map(|name| directory.path().join(name));
+        fs::write(&target, b"secret").unwrap();
+        symlink(&target, &link).unwrap();
+        erase_path(&link).unwrap();
+        assert!(fs::read(target).unwrap() != b"secret", "the target still holds the secret");
     }
 
     #[test]
