@@ -6,7 +6,7 @@
 
 **Cause.** `dial_candidates` returned at any failure of the proxy, and dropped the dials that were still running.
 
-**Fix.** Such a failure is ignored while an earlier dial runs. That of the oldest dial still ends the call, so a proxy that is down is reported as early as before.
+**Fix.** Such a failure is ignored while an earlier dial runs, and since [upload-4](bug-upload-4.md) its dial is repeated later. That of the oldest dial still ends the call, so a proxy that is down is reported as early as before.
 
 **Cost.** If a proxy stalls one dial and then stops accepting, the error waits for the end of that dial.
 

@@ -1,6 +1,7 @@
 //! Connecting an operation to the first of its relays that works and hides no servers.
 
 use std::{
+    collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -137,7 +138,7 @@ impl<'a> Connector<'a> {
         let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
         let (start, mut errors) = (Instant::now(), Vec::new());
         let (mut has_redialed, mut redial_index) = (false, None);
-        let mut running_starts = Vec::new();
+        let (mut running_starts, mut deferred_indexes) = (Vec::new(), VecDeque::new());
         loop {
             let dial_start = Instant::now();
             dials.extend(undialed.next().or(redial_index.take()).map(|index| {
@@ -171,12 +172,14 @@ impl<'a> Connector<'a> {
                     excluded.retain(|&other| other != index);
                     return Ok(connection);
                 }
-                // The proxy may be busy with an earlier dial, whose result decides.
+                // The proxy may be busy with an earlier dial, so this one is repeated if all others fail.
                 Some((
-                    _,
+                    index,
                     dial_start,
                     Err(ErrorKind::ProxyUnavailable(_) | ErrorKind::DialRefused(_)),
-                )) if running_starts.iter().any(|other| *other < dial_start) => {}
+                )) if running_starts.iter().any(|other| *other < dial_start) => {
+                    deferred_indexes.push_back(index);
+                }
                 Some((
                     _,
                     _,
@@ -188,6 +191,8 @@ impl<'a> Connector<'a> {
                     excluded.push(index);
                     errors.push(error);
                 }
+                // The repeat is the oldest dial, so a further failure of the proxy ends the call.
+                None if !deferred_indexes.is_empty() => redial_index = deferred_indexes.pop_front(),
                 None => return Err(select_error(errors, self.pool.get_relay_count())),
             }
         }

@@ -5,6 +5,7 @@ use std::{collections::HashSet, net::SocketAddr, time::Duration};
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
 use qcf_net::transport::{ErrorKind, RelayTransport, Transport};
 use tokio::{
+    io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
     sync::mpsc,
     time::timeout,
@@ -168,7 +169,6 @@ async fn slow_dial_succeeds_although_the_proxy_greets_no_second_dial() {
 
 /// journal/bug-upload-4.md
 #[tokio::test]
-#[should_panic(expected = "no relay is available")]
 async fn proxy_that_hangs_after_its_first_request_is_blamed() {
     let (cluster, mut proxy) = (Cluster::prepare(3), Node::reserve_port());
     proxy.start(|listener| async move {
@@ -185,7 +185,6 @@ async fn proxy_that_hangs_after_its_first_request_is_blamed() {
 
 /// journal/bug-upload-4.md
 #[tokio::test]
-#[should_panic(expected = "the stalled circuit is not replaced")]
 async fn dial_that_the_proxy_closes_beside_a_stalled_one_is_repeated() {
     let cluster = Cluster::start(1);
     let (mut proxy, (sender, _reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
@@ -201,4 +200,35 @@ async fn dial_that_the_proxy_closes_beside_a_stalled_one_is_repeated() {
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
     let result = transport.connect(&cluster.create_context()).await;
     result.expect("the stalled circuit is not replaced");
+}
+
+/// The repeats must end, and must not blame a proxy that was only busy.
+#[tokio::test]
+async fn relays_that_a_busy_proxy_closed_are_each_dialed_again_before_the_call_fails() {
+    let (cluster, mut proxy) = (Cluster::prepare(3), Node::reserve_port());
+    let (sender, mut reports) = mpsc::unbounded_channel();
+    proxy.start(|listener| async move {
+        for index in 0.. {
+            let (socket, _) = listener.accept().await?;
+            let (session, _) =
+                Socks5ServerProtocol::accept_password_auth(socket, |_, _| true).await?;
+            let (_session, _, target) = session.read_command().await?;
+            sender.send(target.to_string())?;
+            if index == 0 {
+                // Closes the dials of the other two relays while the first one runs.
+                for _ in 0..2 {
+                    let (mut socket, _) = listener.accept().await?;
+                    socket.shutdown().await?;
+                    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await?;
+                }
+            }
+        }
+        anyhow::Ok(())
+    });
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    let error = transport.connect(&cluster.create_context()).await.unwrap_err();
+    assert!(matches!(error.kind, ErrorKind::RelayUnavailable(_)), "{error}");
+    let targets: HashSet<_> = std::iter::from_fn(|| reports.try_recv().ok()).collect();
+    assert_eq!(targets.len(), 3);
 }
