@@ -19,6 +19,7 @@ const LINK_FAILURE_TEXT: &str =
 const DIAL_REFUSAL_TEXT: &str = "qcf refuses to connect, because the profile on disk has another proxy or \
     cannot be read, as after a new passphrase. If that lasts, start qcf again. If you use a temporary \
     profile, note its codename first.";
+const OVERLOAD_TEXT: &str = "The network's relays are overloaded at the moment. Try again later.";
 pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
 pub const NO_RECEIPT_TEXT: &str = "No mix will give a receipt, so it may or may not have arrived. If you \
     send the note again, use another connection: whoever dropped it may be watching for that.";
@@ -130,6 +131,7 @@ fn describe_link_failure(error: &MixError) -> &'static str {
         MixError::Transport(error) if matches!(error.kind, ErrorKind::DialRefused(_)) => {
             DIAL_REFUSAL_TEXT
         }
+        MixError::Transport(error) if error.kind == ErrorKind::RelayOverloaded => OVERLOAD_TEXT,
         _ => LINK_FAILURE_TEXT,
     }
 }
@@ -166,6 +168,7 @@ pub fn describe_outage(error: &TimeoutError) -> &'static str {
             }
         }
         Some(LastFault::Link(ErrorKind::DialRefused(_))) => DIAL_REFUSAL_TEXT,
+        Some(LastFault::Link(ErrorKind::RelayOverloaded)) => OVERLOAD_TEXT,
         Some(LastFault::Link(_)) => LINK_FAILURE_TEXT,
         _ => NO_QUORUM_TEXT,
     }

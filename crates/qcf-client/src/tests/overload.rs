@@ -10,7 +10,11 @@ use super::{
     fetch::{create_simulation, fetch_records},
     simulation::{Behavior, COMMIT_TIME, ROUND_TRIP},
 };
-use crate::{Freshness, Timing};
+use crate::{
+    Freshness, Timing,
+    core::{MixError, Refusal},
+    transport::{ErrorKind, TransportError},
+};
 
 #[tokio::test(start_paused = true)]
 async fn refused_operations_make_few_calls_and_end_in_time() {
@@ -106,7 +110,6 @@ async fn second_hedge_round_of_a_send_is_wider_unless_there_is_congestion() {
 
 /// journal/bug-upload-5.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "check its connection")]
 async fn overloaded_relays_are_not_described_as_a_fault_of_the_device() {
     let (simulation, _) = create_simulation(4, 0);
     simulation.set_all(Behavior::RelayOverloaded);
@@ -114,4 +117,7 @@ async fn overloaded_relays_are_not_described_as_a_fault_of_the_device() {
         simulation.create_core().start_operation().get_fresh_checkpoint().await.unwrap_err();
     let text = crate::explanation::describe_outage(&error);
     assert!(text.contains("overloaded"), "{text}");
+    let error = TransportError { kind: ErrorKind::RelayOverloaded, was_sent: false };
+    let refusal = Refusal::NotUploaded(MixError::Transport(error));
+    assert_eq!(crate::explanation::describe_refusal(&refusal), text);
 }
