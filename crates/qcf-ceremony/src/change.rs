@@ -184,7 +184,7 @@ impl ChangeFile {
             keys.check_network(trusted)?;
         }
         let mut trusted = trusted.clone();
-        keys.load_transitions()?
+        keys.load_intact_transitions()?
             .into_iter()
             .try_for_each(|transition| trusted.add_transition(transition))?;
         let network = self.verify_proposal(&trusted)?;

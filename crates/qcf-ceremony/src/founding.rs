@@ -69,7 +69,7 @@ impl Founding {
         options: JoinOptions,
     ) -> Result<(Network, Linger), Error> {
         self.validate()?;
-        self.check_usability()?;
+        self.check_usability_unless_completed(keys)?;
         self.check_key_directory(keys)?;
         self.check_start_time()?;
         let (result, linger) = run_ceremony(self.build_plan(), keys, options)?;
@@ -113,6 +113,11 @@ impl Founding {
         check_mix_keys(&self.parameters.mixes, &self.list_descriptors())
     }
 
+    /// A founding that has completed in `keys` creates no new network: joining it restores the file.
+    pub fn check_usability_unless_completed(&self, keys: &KeyDirectory) -> Result<(), Error> {
+        if keys.has_completed(&self.build_plan())? { Ok(()) } else { self.check_usability() }
+    }
+
     /// Checks that a server with `keys` can found the network.
     pub fn check_key_directory(&self, keys: &KeyDirectory) -> Result<(), Error> {
         keys.check_founding(&self.build_plan())
@@ -153,5 +158,65 @@ impl Document for Founding {
         self.schedule.check_slot_length(self.parameters.slot_s)?;
         validate_members(&self.list_descriptors())?;
         self.servers.iter().try_for_each(Document::validate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        net::{Ipv4Addr, TcpListener},
+        process, thread,
+    };
+
+    use qcf_protocol::{SlotSettings, testing::create_mixes};
+
+    use super::*;
+    use crate::{Addresses, OperatorKey};
+
+    #[test]
+    fn founding_that_only_an_earlier_release_accepts_restores_the_network_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |name: &str| directory.path().join(name);
+        let create_member = |index: u8| {
+            // A loopback address of its own keeps the port free.
+            let [.., high, low] = process::id().to_be_bytes();
+            let ip = Ipv4Addr::new(127, high | 0x80, low, 250 + index);
+            let listen = TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap();
+            let name = format!("server-{index}");
+            let keys = KeyDirectory::create(&get_path(&name)).unwrap();
+            let operator = OperatorKey::load_or_create(&get_path(&format!("{name}.key"))).unwrap();
+            let addresses = Addresses {
+                peer: format!("{ip}:1"),
+                gateway: format!("{ip}:2"),
+                ceremony: listen.to_string(),
+            };
+            let signed =
+                SignedDescriptor::sign(&name, addresses, &keys.load_identity().unwrap(), &operator);
+            (signed.unwrap(), (keys, listen))
+        };
+        let (servers, members): (_, Vec<_>) = (0..4).map(create_member).unzip();
+        let settings = SlotSettings { pass_limit_per_s: 150, ..SlotSettings::LOCAL };
+        let founding = Founding {
+            max_mailbox_bits: 11,
+            schedule: Schedule { start_ms: 0, period_ms: 1_000_000 },
+            parameters: Parameters::new(11).with_mixes(create_mixes(2), settings),
+            relays: Vec::new(),
+            servers,
+        };
+        assert!(founding.check_usability_unless_completed(&members[0].0).is_err());
+        thread::scope(|scope| {
+            for (keys, listen) in &members {
+                let timeout = Some(Duration::from_secs(300));
+                let (plan, options) =
+                    (founding.build_plan(), JoinOptions { timeout, ..JoinOptions::new(*listen) });
+                scope.spawn(move || run_ceremony(plan, keys, options).unwrap().1.wait_for_peers());
+            }
+        });
+        let [founding_file, key_directory, network_file] =
+            ["founding.toml", "server-0", "network.toml"].map(get_path);
+        founding.save(&founding_file).unwrap();
+        found_network(&founding_file, &key_directory, members[0].1, &network_file).unwrap();
+        let network = crate::load_network(&network_file).unwrap();
+        assert!(members[0].0.load_roster_keys(&network.get_config().roster).unwrap().is_some());
     }
 }

@@ -268,6 +268,11 @@ impl KeyDirectory {
         Ok(self.load_network()?.map_or_else(Vec::new, |network| network.list_transitions()))
     }
 
+    /// Like [`Self::load_transitions`], and returns none if the file is damaged.
+    pub fn load_intact_transitions(&self) -> Result<Vec<EpochTransition>, Error> {
+        Ok(omit_damaged(self.load_transitions().map(Some))?.unwrap_or_default())
+    }
+
     /// Does nothing if the saved network has as many transitions. The server's tasks and `qcf change join`
     /// may call it at the same time.
     pub fn save_transitions(&self, network: &Network) -> Result<(), Error> {
@@ -321,6 +326,10 @@ impl KeyDirectory {
             )));
         }
         Ok(())
+    }
+
+    pub(crate) fn has_completed(&self, plan: &Plan) -> Result<bool, Error> {
+        Ok(Attempt::new(self.get_attempt_path(plan)).load_result()?.is_some())
     }
 
     pub(crate) fn create_attempt(&self, plan: &Plan) -> Result<Attempt, Error> {

@@ -34,11 +34,39 @@ pub fn load_key_file(path: &Path) -> anyhow::Result<SigningKey> {
     Ok(SigningKey::from_bytes(&seed))
 }
 
+/// Returns `key`, or the one of `listed_keys` whose seed differs from it in one hexadecimal digit. The
+/// file has no checksum, and a flipped bit that leaves it readable changes one digit.
+pub(crate) fn correct_key(key: SigningKey, listed_keys: &[PublicKey]) -> SigningKey {
+    let is_listed = |key: &SigningKey| listed_keys.contains(&key.get_public_key());
+    if is_listed(&key) {
+        return key;
+    }
+    for digit_index in 0..64 {
+        for mask in 1..16_u8 {
+            let mut seed = key.to_bytes();
+            seed[digit_index / 2] ^= mask << (digit_index % 2 * 4);
+            let candidate = SigningKey::from_bytes(&seed);
+            if is_listed(&candidate) {
+                tracing::warn!("corrected a digit of key_file in memory; check the disk");
+                return candidate;
+            }
+        }
+    }
+    tracing::warn!(
+        key = %key.get_public_key(),
+        "the last known list of relays lacks the key in key_file; clients use this relay only once it is listed"
+    );
+    key
+}
+
 #[cfg(test)]
 mod tests {
     use std::{fs, os::unix::fs::PermissionsExt};
 
+    use qcf_protocol::{Network, RelayEntry, testing::TestNetwork};
+
     use super::*;
+    use crate::{Relay, RelayConfig};
 
     #[test]
     fn key_file_is_private_and_never_overwritten() {
@@ -51,5 +79,31 @@ mod tests {
 
         fs::write(&path, &fs::read(&path).unwrap()[..40]).unwrap();
         assert!(load_key_file(&path).is_err());
+    }
+
+    #[test]
+    fn relay_with_a_changed_digit_in_its_key_file_has_its_listed_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let [network_file, path] =
+            ["network.toml", "relay.key"].map(|name| directory.path().join(name));
+        let key = create_key_file(&path).unwrap();
+        let genesis = TestNetwork::new(4, 2, 1).network.get_genesis().clone();
+        let relays = vec![RelayEntry { address: "relay.example:443".into(), key }];
+        fs::write(&network_file, Network::new(genesis, relays).unwrap().to_toml()).unwrap();
+        let open_relay = || {
+            let config =
+                RelayConfig::new(([127, 0, 0, 1], 0).into(), network_file.clone(), path.clone());
+            Relay::open(config).unwrap().key.get_public_key()
+        };
+        let original = fs::read(&path).unwrap();
+        for offset in [0, 1, 62, 63].map(|index| VERSION_LINE.len() + 1 + index) {
+            let mut content = original.clone();
+            content[offset] = if content[offset] == b'0' { b'1' } else { b'0' };
+            fs::write(&path, content).unwrap();
+            assert_eq!(open_relay(), key, "offset {offset}");
+        }
+        // A new relay runs before it is listed.
+        fs::remove_file(&path).unwrap();
+        assert_eq!(create_key_file(&path).unwrap(), open_relay());
     }
 }

@@ -53,11 +53,11 @@ pub struct Relay {
 impl Relay {
     pub fn open(config: RelayConfig) -> anyhow::Result<Self> {
         config.validate()?;
-        Ok(Self {
-            key: load_key_file(&config.key_file)?,
-            follower: RosterFollower::load(&config)?,
-            config,
-        })
+        let key = load_key_file(&config.key_file)?;
+        let follower = RosterFollower::load(&config)?;
+        let network = follower.get_network();
+        let listed_keys: Vec<_> = network.get_relays().iter().map(|relay| relay.key).collect();
+        Ok(Self { key: key_file::correct_key(key, &listed_keys), follower, config })
     }
 
     /// Listens on the configured address and blocks until SIGINT or SIGTERM.

@@ -110,7 +110,7 @@ impl RosterFollower {
         }
     }
 
-    fn get_network(&self) -> Arc<Network> {
+    pub fn get_network(&self) -> Arc<Network> {
         self.network.borrow().clone()
     }
 

@@ -14,6 +14,7 @@ mod demo;
 mod mailsink;
 #[cfg(feature = "operator")]
 mod mix;
+mod output_file;
 #[cfg(feature = "operator")]
 mod plan;
 mod proxy;

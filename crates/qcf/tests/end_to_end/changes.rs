@@ -672,3 +672,63 @@ fn servers_that_were_stopped_through_two_reshares_erase_their_shares() {
     cluster.start_relay(0).unwrap();
     restart_removed_server(6);
 }
+
+#[test]
+fn output_replaces_no_key_and_no_file_of_another_kind() {
+    let cluster = TestCluster::launch(4);
+    let propose = "change propose --reshare";
+    let proposal =
+        run_in_cluster(&cluster, &format!("{propose} --output proposal.toml")).expect_json(0);
+    // The second round replaces the approvals of the first.
+    for _ in 0..2 {
+        approve_proposal(&cluster, &proposal, &[0, 1, 2]);
+    }
+    let (config, key) = ("--config server-0/config.toml", "--operator-key server-0/operator.key");
+    let digest = proposal["digest"].as_str().unwrap();
+    let init = format!("server init {config} --name a --host b");
+    for index in 0..4 {
+        let options =
+            format!("--config server-{index}/config.toml --name s{index} --host h{index}");
+        let files = format!("--operator-key {index}.key --output {index}.toml");
+        run_in_cluster(&cluster, &format!("server init {options} {files}")).expect_json(0);
+    }
+    let commands = [
+        format!("change approve proposal.toml --digest {digest} {key}"),
+        propose.into(),
+        format!("change join proposal.toml {config} --timeout-s 1"),
+        format!("{init} {key}"),
+        "ceremony assemble 0.toml 1.toml 2.toml 3.toml --users 1".into(),
+        format!("server export-network {config}"),
+    ];
+    for command in commands {
+        let other_kind = if command.contains("export") { "proposal.toml" } else { "network.toml" };
+        for output in ["server-0/operator.key", "server-0/config.toml", other_kind] {
+            let read_output = || fs::read(cluster.get_layout().get_root().join(output)).unwrap();
+            let expected = read_output();
+            run_in_cluster(&cluster, &format!("{command} --output {output}"))
+                .expect_error(2, &format!("{output} exists and is not"));
+            assert_eq!(read_output(), expected, "{command}");
+        }
+    }
+    run_in_cluster(&cluster, &format!("{init} --operator-key new.key --output ./new.key"))
+        .expect_error(2, "new.key exists and is not");
+}
+
+#[test]
+fn damaged_saved_changes_stop_no_export_or_reshare_and_the_check_names_the_remedy() {
+    let cluster = TestCluster::launch(4);
+    cluster.change_parameters(|parameters| parameters.record_difficulty = 6).unwrap();
+    let keys = open_keys(&cluster, 0);
+    wait_until("the change is saved", || !keys.load_transitions().unwrap().is_empty());
+    let propose = "change propose --reshare --output proposal.toml";
+    approve_proposal(&cluster, &run_in_cluster(&cluster, propose).expect_json(0), &[0, 1, 2]);
+    // A running server could rewrite the file.
+    cluster.kill_servers(&[0]);
+    let path = cluster.load_server_config(0).unwrap().key_directory.join("network.toml");
+    fs::write(path, "damaged").unwrap();
+    export_network(&cluster, 1);
+    let checks = run_in_cluster(&cluster, "server check --config server-0/config.toml");
+    let checks = checks.expect_json(1)["checks"].to_string();
+    assert!(checks.contains("rewrites it after its next start"), "{checks}");
+    join_reshare_concurrently(&cluster, 0..4);
+}

@@ -23,6 +23,7 @@ use self::{
     },
 };
 use crate::{
+    commands::output_file::check_output_file,
     outcome::{CommandError, CommandResult, OrBadInput, Report},
     runtime::get_unix_time_ms,
 };
@@ -131,6 +132,8 @@ fn assemble_founding(arguments: AssembleArguments) -> CommandResult {
         servers: servers.collect::<Result<_, _>>().or_bad_input()?,
     };
     founding.validate().and_then(|()| founding.check_usability()).or_bad_input()?;
+    check_output_file(&arguments.output, "founding file", |path| Founding::load(path).is_ok())
+        .or_bad_input()?;
     founding.save(&arguments.output)?;
     Ok(describe_founding(&founding))
 }

@@ -25,6 +25,7 @@ use super::{
     proxy::ProxyArguments,
 };
 use crate::{
+    commands::output_file::check_output_file,
     describe::format_time,
     operator::{SubmitError, check_change_relays, connect_with_extra_relays, submit_change},
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
@@ -156,6 +157,7 @@ fn approve_change(
     let (file, network) = arguments.load()?;
     file.compute_short_digest().confirm(digest).or_bad_input()?;
     let operator = OperatorKey::load(operator_key_file).or_bad_input()?;
+    check_output_file(output, "approval", |path| Approval::load(path).is_ok()).or_bad_input()?;
     file.approve(&network, &operator).or_bad_input()?.save(output)?;
     let text =
         format!("Approved {digest}.\nSend {} to whoever collects the approvals.", output.display());
@@ -177,6 +179,8 @@ fn collect_approvals(arguments: &FileArguments, paths: &[PathBuf]) -> CommandRes
 
 fn join_reshare(path: &Path, arguments: &MemberArguments, output: &Path) -> CommandResult {
     let mut file = ChangeFile::load(path).or_bad_input()?;
+    check_output_file(output, "change file", |path| ChangeFile::load(path).is_ok())
+        .or_bad_input()?;
     let member = arguments.open()?;
     let network = load_network(&member.config.network_file).or_bad_input()?;
     let linger =

@@ -15,6 +15,7 @@ use crate::{
         parameters::{ParameterArguments, get_default_slot_settings},
         parse_relay,
     },
+    commands::output_file::check_output_file,
     outcome::{CommandResult, OrBadInput},
     progress::Progress,
     runtime::block_on,
@@ -61,6 +62,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    check_output_file(&arguments.output, "change file", |path| ChangeFile::load(path).is_ok())
+        .or_bad_input()?;
     let paths = arguments.replace.iter().map(|(_, path)| path).chain(&arguments.add);
     let new_servers: Vec<_> =
         paths.map(|path| SignedDescriptor::load(path)).collect::<Result<_, _>>().or_bad_input()?;

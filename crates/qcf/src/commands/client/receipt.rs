@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::context::{ClientArguments, ProfileArguments, convert_error};
 use crate::{
+    commands::output_file::{check_output_file, has_prefix},
     describe::format_time,
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
 };
@@ -131,9 +132,25 @@ fn create_report(receipt: &Receipt, title: &str) -> Report {
 fn check_file_type(path: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(!path.as_os_str().as_encoded_bytes().ends_with(b"/"), "it names a directory");
     anyhow::ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
-    Ok(())
+    check_output_file(path, "receipt", |path| has_prefix(path, b"qcf-receipt"))
 }
 
 fn describe_write_failure(path: &Path) -> String {
     format!("cannot write the receipt {}", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipt_path_of_another_file_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (content, is_accepted) in
+            [("", true), ("qcf-receipt, damaged", true), ("passphrase", false)]
+        {
+            std::fs::write(&file, content).unwrap();
+            assert_eq!(check_receipt_path(file.path()).is_ok(), is_accepted, "{content}");
+        }
+    }
 }

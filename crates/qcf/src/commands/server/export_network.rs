@@ -17,8 +17,9 @@ use serde_json::json;
 use super::ConfigArguments;
 use crate::{
     admin_client::fetch_status,
+    commands::output_file::check_output_file,
     operator::connect_to_network,
-    outcome::{CommandResult, OrBadInput, Report},
+    outcome::{CommandResult, OrBadInput, Report, format_error, print_warning},
     runtime::block_on,
 };
 
@@ -37,7 +38,11 @@ pub struct Arguments {
 
 pub fn run(Arguments { server, output }: Arguments) -> CommandResult {
     let config = ServerConfig::load_for_production(&server.config).or_bad_input()?;
+    check_output_file(&output, "network file", |path| load_network(path).is_ok()).or_bad_input()?;
     let network = load_latest_network(&config)?;
+    if let Err(error) = check_saved_changes(&KeyDirectory::open(&config.key_directory)?) {
+        print_warning(format_error(&error));
+    }
     let network = block_on(async { Ok(add_later_changes(network).await) })?;
     let network = wait_for_running_epoch(&config, network)?;
     save_network(&output, &network).or_bad_input()?;
@@ -81,12 +86,21 @@ fn wait_for_running_epoch(config: &ServerConfig, mut network: Network) -> Result
     Ok(network)
 }
 
-/// Adds the changes that the server has seen to its network file.
+pub(super) fn check_saved_changes(keys: &KeyDirectory) -> Result<()> {
+    match keys.load_network() {
+        Err(error @ qcf_ceremony::Error::InvalidFile { .. }) => Err(error).context(
+            "the list of changes is damaged, so check the disk; the server rewrites it after its next start",
+        ),
+        result => Ok(result.map(drop)?),
+    }
+}
+
+/// Adds the changes that the server has seen to its network file, unless their file is damaged.
 pub(super) fn load_latest_network(config: &ServerConfig) -> Result<Network> {
     let mut network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)
         .context("cannot open key_directory, which holds the changes since network_file")?;
-    for transition in keys.load_transitions()? {
+    for transition in keys.load_intact_transitions()? {
         network.add_transition(transition).context("key_directory belongs to another network")?;
     }
     Ok(network)

@@ -9,7 +9,10 @@ use clap::Args;
 use qcf_ceremony::{Addresses, Document, KeyDirectory, OperatorKey, SignedDescriptor};
 use qcf_server::config::ServerConfig;
 
-use crate::outcome::{CommandResult, OrBadInput, Report};
+use crate::{
+    commands::output_file::check_output_file,
+    outcome::{CommandResult, OrBadInput, Report},
+};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -55,6 +58,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let is_operator_key_new = !arguments.operator_key.exists();
     let operator = OperatorKey::load_or_create(&arguments.operator_key).or_bad_input()?;
     let signed = SignedDescriptor::sign(arguments.name.trim(), addresses, &identity, &operator)
+        .or_bad_input()?;
+    // This follows the creation of the keys, since `output` may name one of them.
+    check_output_file(&arguments.output, "descriptor", |path| SignedDescriptor::load(path).is_ok())
         .or_bad_input()?;
     signed.save(&arguments.output)?;
     let mut text = format!(

@@ -242,3 +242,42 @@ fn commands_that_load_keys_cannot_dump_core() {
         assert_eq!(limit, "0 0 bytes", "{arguments}");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn check_names_a_data_file_that_its_user_cannot_write() {
+    use std::os::unix::{fs::PermissionsExt, process::CommandExt};
+
+    let directory = tempfile::tempdir_in("/tmp").unwrap();
+    let set_mode = |name: &str, mode| {
+        fs::set_permissions(directory.path().join(name), fs::Permissions::from_mode(mode)).unwrap();
+    };
+    fs::create_dir_all(directory.path().join("data/mailboxes")).unwrap();
+    fs::write(directory.path().join("data/mailboxes/snapshot"), "").unwrap();
+    let mut config = String::from(
+        "network_file = 'network.toml'\ndata_directory = 'data'\nkey_directory = 'keys'\n",
+    );
+    // Without a network file, the check uses no port.
+    for (name, port) in ["peer", "gateway", "ceremony", "admin"].into_iter().zip(1..) {
+        config += &format!("{name}_listen = '127.0.0.1:{port}'\n");
+    }
+    fs::write(directory.path().join("server.toml"), config).unwrap();
+    for name in ["", "server.toml", "data", "data/mailboxes"] {
+        set_mode(name, 0o777);
+    }
+    for (mode, is_failure_expected) in [(0o666, false), (0o444, true)] {
+        set_mode("data/mailboxes/snapshot", mode);
+        // Root may write any file, and another user may lack access to the directory of the binary.
+        let mut command = Command::new("/proc/self/fd/0");
+        command.stdin(fs::File::open(env!("CARGO_BIN_EXE_qcf")).unwrap()).current_dir(&directory);
+        if rustix::process::geteuid().is_root() {
+            command.uid(1);
+        }
+        let output =
+            command.args(["server", "check", "--config", "server.toml", "--json"]).output();
+        let report: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        let checks = report["checks"].as_array().unwrap();
+        let disk = checks.iter().find(|check| check["name"] == "disk").unwrap();
+        assert_eq!(disk["result"] == "failed", is_failure_expected, "{disk}");
+    }
+}

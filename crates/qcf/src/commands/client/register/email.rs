@@ -11,6 +11,7 @@ use qcf_client::{Address, register::ProofEmail};
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
 use crate::{
+    commands::output_file::{check_output_file, has_prefix},
     describe_send::PROOF_EMAIL_WARNING,
     outcome::{print_diagnostic, print_warning},
 };
@@ -31,11 +32,21 @@ pub fn show_email(email: &ProofEmail, sender: &Address, file: Option<&Path>) {
         print_diagnostic(&format!("Or scan it with your phone:\n{qr_code}"));
     }
     if let Some(path) = file
-        && let Err(error) =
-            fs::write(path, email.text.build_message(sender, &email.recipients, SystemTime::now()))
+        && let Err(error) = write_email(
+            path,
+            &email.text.build_message(sender, &email.recipients, SystemTime::now()),
+        )
     {
         print_warning(format!("cannot write {}: {error}", path.display()));
     }
+}
+
+fn write_email(path: &Path, message: &[u8]) -> anyhow::Result<()> {
+    // A pipe or a terminal loses nothing.
+    if path.is_file() {
+        check_output_file(path, "email", |path| has_prefix(path, b"From: "))?;
+    }
+    Ok(fs::write(path, message)?)
 }
 
 /// Draws the light modules, as suits a dark terminal. Returns `None` if `text` exceeds a QR code.
@@ -58,5 +69,16 @@ mod tests {
             ProofEmail { recipients: recipients.collect(), text: ProofText { digest: [7; 32] } };
         let qr_code = render_qr_code(&email.build_mailto_link()).unwrap();
         assert!(qr_code.lines().all(|line| line.chars().count() <= 80));
+    }
+
+    #[test]
+    fn email_replaces_an_earlier_email_and_no_other_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        write_email(file.path(), b"From: first").unwrap();
+        write_email(file.path(), b"From: second").unwrap();
+        assert_eq!(fs::read(&file).unwrap(), b"From: second");
+        fs::write(&file, "passphrase").unwrap();
+        assert!(write_email(file.path(), b"From: third").is_err());
+        assert_eq!(fs::read(&file).unwrap(), b"passphrase");
     }
 }

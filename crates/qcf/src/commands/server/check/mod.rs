@@ -23,7 +23,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use self::mail::MailArguments;
-use super::{ConfigArguments, export_network::load_latest_network};
+use super::{
+    ConfigArguments,
+    export_network::{check_saved_changes, load_latest_network},
+};
 use crate::{
     admin_client::fetch_status,
     operator::connect_to_network,
@@ -39,6 +42,8 @@ const KEY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CLOCK_SKEW_MS: u64 = qcf_protocol::constants::MAX_CLOCK_LEAD_MS / 3;
 /// Each block carries one leader's clock, so the check takes the median of several.
 const CLOCK_SAMPLE_COUNT: usize = 5;
+/// What the server opens in its data directory, which may hold other files too.
+const DATA_ENTRY_NAMES: [&str; 3] = ["mailboxes", "blocks", "index"];
 const LOW_DISK_BYTES: u64 = 1 << 30;
 const LOW_KEY_DISK_BYTES: u64 = 8 << 20;
 /// The permission bits that a key, a password and a configuration must not have.
@@ -202,10 +207,31 @@ fn check_disk(data_directory: &Path) -> CheckResult {
     let describe = || format!("cannot write data_directory {}", data_directory.display());
     ensure!(existing.is_dir(), "{} is not a directory", existing.display());
     rustix::fs::access(existing, rustix::fs::Access::WRITE_OK).with_context(describe)?;
+    for name in DATA_ENTRY_NAMES {
+        check_write_access(&data_directory.join(name))?;
+    }
     let statistics = rustix::fs::statvfs(existing).with_context(describe)?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     let status = if free_bytes < LOW_DISK_BYTES { CheckStatus::Warning } else { CheckStatus::Ok };
     Ok((status, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
+}
+
+/// Checks `path` and everything under it. The server may remove any entry meanwhile.
+fn check_write_access(path: &Path) -> Result<()> {
+    use rustix::fs::{Access, access};
+
+    let entries = access(path, Access::READ_OK | Access::WRITE_OK)
+        .map_err(std::io::Error::from)
+        .and_then(|()| fs::read_dir(path)?.collect::<Result<Vec<_>, _>>());
+    match entries {
+        Ok(entries) => entries.iter().try_for_each(|entry| check_write_access(&entry.path())),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(())
+        }
+        Err(error) => Err(error).with_context(|| {
+            format!("cannot read and write {}; check its owner and mode", path.display())
+        }),
+    }
 }
 
 fn check_logs(config: &ServerConfig) -> CheckResult {
@@ -258,7 +284,7 @@ fn check_founding(founding_file: &Path, config: &ServerConfig) -> CheckResult {
     }
     founding.check_key_directory(&keys)?;
     founding.check_start_time()?;
-    founding.check_usability()?;
+    founding.check_usability_unless_completed(&keys)?;
     let identity = keys.load_identity()?.get_public_key();
     let is_member =
         founding.list_descriptors().iter().any(|server| server.identity_key == identity);
@@ -280,6 +306,7 @@ fn open_intact_keys(key_directory: &Path) -> Result<KeyDirectory> {
 
 fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
     let keys = open_intact_keys(key_directory)?;
+    check_saved_changes(&keys)?;
     keys.check_network(network)?;
     keys.check_erasable()?;
     let identity = keys.load_identity()?.get_public_key();
