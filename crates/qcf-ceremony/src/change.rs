@@ -123,7 +123,9 @@ impl ChangeFile {
         check_mix_keys(&parameters.mixes, members)?;
         if let Some(plan) = self.build_plan(&network) {
             self.verify_members(&plan, roster)?;
-            check_handover_room(parameters, current, &plan.members)?;
+            // Only a roster that does not grow may keep parameters that exceed the limit.
+            let is_larger = plan.members.len() > roster.members.len();
+            check_handover_room(parameters, current.filter(|_| !is_larger), &plan.members)?;
             check_mix_keys(&parameters.mixes, &plan.members)?;
             let is_new = |member: &&Descriptor| roster.find_index(&member.identity_key).is_none();
             check_mix_keys(network.get_mixes(), plan.members.iter().filter(is_new))?;

@@ -85,7 +85,7 @@ fn parameters_that_fit_a_change_and_not_its_transition_are_refused() {
 
 #[test]
 fn largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal() {
-    let servers = create_servers(4);
+    let mut servers = create_servers(4);
     let create_founding = |desk_count: usize| {
         let mut founding = assemble_founding(&servers);
         let create_desk = |index| Address::parse(&format!("{index:060}@news.example")).unwrap();
@@ -107,6 +107,9 @@ fn largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal(
     let layout = Layout { first_period: 9, desks: [].into(), ..parameters.layouts[0].clone() };
     parameters.layouts.push(layout);
     propose_parameters(&network, parameters).unwrap();
+    servers.extend((4..12).map(|index| Server::create(&format!("server-{index}"))));
+    assert_error(propose_roster(&network, &servers), "no room for a reshare");
+    servers.truncate(4);
 
     let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers);
