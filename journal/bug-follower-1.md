@@ -9,6 +9,6 @@ It missed the loss in 3 of 3 runs, and signed a second block for that view in 2.
 
 **Fix.** While the record is empty, each listing of a partition reads it again.
 
-**Cost.** One small read at an engine's start. A record that stays unreadable shows no loss, as after a power loss that tore it.
+**Cost.** One small read at an engine's start. For a record that stays unreadable, see [recheck-5](bug-recheck-5.md).
 
 **Test.** `missing_file_loses_its_view_if_the_record_was_unreadable_at_the_start` in `qcf-consensus`.

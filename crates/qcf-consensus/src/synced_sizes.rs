@@ -4,10 +4,15 @@
 //! this record shows otherwise. It is written after each sync and never synced itself, so it may be out
 //! of date after a power loss, and never overstates. While views are finalized it fits one sector,
 //! which no power loss tears. Otherwise it grows by 16 bytes with each file, which takes 8 KiB.
+//!
+//! So a crash or a full disk can leave it missing, empty, zeroed or, if it exceeds a sector, torn. That
+//! can happen on all servers at once, and such a record shows nothing. Any other damage that exceeds
+//! one bit is a fault of this disk, which may have lost a vote too.
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fs,
+    io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::Path,
     thread::sleep,
@@ -18,11 +23,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::Crc32;
 use qcf_protocol::codec::encode;
 
-use crate::vote_journal::{PAGE_SIZE, parse_epoch};
+use crate::vote_journal::{PAGE_SIZE, SECTOR_SIZE, parse_epoch};
 
 /// In the journal's directory, beside the partitions.
-const FILE_NAME: &str = "synced-sizes";
-/// A read error that lasts longer counts as a bad sector, which only the next write repairs.
+pub(crate) const FILE_NAME: &str = "synced-sizes";
+/// The checksum and the size of the content.
+const HEADER_SIZE: usize = 8;
+/// A media error that lasts longer counts as a bad sector.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,30 +47,47 @@ impl SyncedSizes {
         Self::try_load(directory).unwrap_or_default()
     }
 
-    /// Like [`Self::load`], and repeats a failed read for [`READ_TIMEOUT`].
-    pub(crate) fn load_with_retries(directory: &Path) -> Self {
+    /// Repeats a failed read for [`READ_TIMEOUT`]. Fails with `InvalidData` if the record is damaged.
+    pub(crate) fn load_with_retries(directory: &Path) -> io::Result<Self> {
         let deadline = Instant::now() + READ_TIMEOUT;
         loop {
             match Self::try_load(directory) {
-                Ok(record) => return record,
-                Err(_) if Instant::now() < deadline => sleep(READ_RETRY_INTERVAL),
-                Err(error) => {
-                    tracing::error!(%error, "cannot read {FILE_NAME} of the vote journal, so a lost file may go unnoticed; check the disk");
-                    return Self::default();
+                Err(error)
+                    if error.kind() != ErrorKind::InvalidData && Instant::now() < deadline =>
+                {
+                    sleep(READ_RETRY_INTERVAL)
                 }
+                result => return result,
             }
         }
     }
 
     fn try_load(directory: &Path) -> io::Result<Self> {
-        let decode = |bytes: Vec<u8>| {
-            let (checksum, content) = <(u32, Vec<u8>)>::deserialize(&mut &bytes[..]).ok()?;
-            borsh::from_slice(&content).ok().filter(|_| Crc32::checksum(&content) == checksum)
-        };
         match fs::read(directory.join(FILE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            result => Ok(decode(result?).unwrap_or_default()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
+            result => Self::decode_file(result?)
+                .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "the checksum is wrong")),
         }
+    }
+
+    /// Corrects one flipped bit in the first sector. Returns `None` for damage that no crash explains.
+    fn decode_file(mut bytes: Vec<u8>) -> Option<Self> {
+        // Zeros are the size and the checksum of an empty content.
+        let decode = |bytes: &[u8]| {
+            let (checksum, size) = <(u32, u32)>::deserialize(&mut &bytes[..]).ok()?;
+            let content = bytes[HEADER_SIZE..].get(..size as usize)?;
+            (Crc32::checksum(content) == checksum)
+                .then(|| borsh::from_slice(content).unwrap_or_default())
+        };
+        let record = decode(&bytes).or_else(|| {
+            (0..8 * bytes.len().min(SECTOR_SIZE)).find_map(|bit| {
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                let record = decode(&bytes);
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                record
+            })
+        });
+        record.or_else(|| (bytes.is_empty() || is_multi_sector_record(&bytes)).then(Self::default))
     }
 
     pub(crate) fn save(&self, directory: &Path) -> io::Result<()> {
@@ -94,4 +118,13 @@ impl SyncedSizes {
         }
         self.sizes.insert(view, size);
     }
+}
+
+/// Returns whether `bytes` start like a record of over one sector, whose two sizes agree.
+fn is_multi_sector_record(mut bytes: &[u8]) -> bool {
+    <(u32, u32, String, u32)>::deserialize(&mut bytes).is_ok_and(|(_, size, partition, count)| {
+        let empty_size = encode(&SyncedSizes { partition, sizes: BTreeMap::new() }).len();
+        size as usize == empty_size + count as usize * size_of::<(u64, u64)>()
+            && HEADER_SIZE + size as usize > SECTOR_SIZE
+    })
 }

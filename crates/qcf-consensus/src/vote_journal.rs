@@ -25,12 +25,16 @@ use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{Crc32, sha256};
 use qcf_store::is_media_error;
 
-use crate::{engine::RETAINED_VIEW_COUNT, scheme::Scheme, synced_sizes::SyncedSizes};
+use crate::{
+    engine::RETAINED_VIEW_COUNT,
+    scheme::Scheme,
+    synced_sizes::{self, SyncedSizes},
+};
 
 /// The size of the header and of each page.
 pub(crate) const PAGE_SIZE: usize = 4096;
 /// What a disk writes atomically.
-const SECTOR_SIZE: usize = 512;
+pub(crate) const SECTOR_SIZE: usize = 512;
 const SLOT_SIZE: usize = 6;
 pub(crate) const PAGE_PAYLOAD_SIZE: usize = PAGE_SIZE - 2 * SLOT_SIZE;
 /// The magic, the layout version and the blob version. Their checksum and zeros follow.
@@ -96,6 +100,28 @@ pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
     let shortened = report_missing_writes(directory, &mut SyncedSizes::load(directory))?;
     damaged.iter().try_for_each(|(damage, content)| write_repair(damage, content))?;
     Ok(merge_damage(shortened, damaged.into_iter().map(|(damage, _)| damage)))
+}
+
+/// Removes a record of synced sizes that is damaged or has a bad sector. It may have shown the loss of
+/// any vote, so `mark_restored` must first fence the server durably. No engine may be using `directory`.
+pub fn discard_damaged_record<E: From<JournalError>>(
+    directory: &Path,
+    mark_restored: impl FnOnce() -> Result<(), E>,
+) -> Result<(), E> {
+    let path = directory.join(synced_sizes::FILE_NAME);
+    let Err(error) = SyncedSizes::load_with_retries(directory) else { return Ok(()) };
+    if error.kind() != ErrorKind::InvalidData && !is_media_error(&error) {
+        return Err(to_io_error(&path)(error).into());
+    }
+    tracing::error!(
+        file = %path.display(),
+        %error,
+        "the vote journal may have lost a vote; marking this server as restored, and signing nothing \
+         until the other servers finalize a new block; check the disk"
+    );
+    mark_restored()?;
+    let removal = fs::remove_file(&path).and_then(|()| File::open(directory)?.sync_all());
+    Ok(removal.map_err(to_io_error(&path))?)
 }
 
 /// Records the view of each file that holds less than `record` shows as lost, and returns those files.

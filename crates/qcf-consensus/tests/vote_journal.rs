@@ -16,7 +16,9 @@ use qcf_consensus::{
     Channel, Engine, EngineConfig, EngineEvent, PeerKey, PeerSender, ProcessContext, Timeouts,
     VoteRouting,
     leaders::{LeaderSchedule, Penalties},
-    vote_journal::{Damage, JournalLock, find_damage, repair_damage},
+    vote_journal::{
+        Damage, JournalError, JournalLock, discard_damaged_record, find_damage, repair_damage,
+    },
     votes::{decode_vote, encode_vote},
 };
 use qcf_protocol::{Digest, Roster, VoteSubject, testing::TestNetwork};
@@ -250,37 +252,16 @@ fn missing_file_loses_its_view_if_the_record_was_unreadable_at_the_start() {
 #[cfg(target_os = "linux")]
 #[test]
 fn engine_waits_for_a_record_that_is_unreadable_for_a_second() {
-    check_loss_is_detected_after_read_error(Some(Duration::from_secs(1)));
-}
-
-/// The open part of recheck-5.
-#[cfg(target_os = "linux")]
-#[test]
-#[should_panic(expected = "the server signed twice")]
-fn missing_write_loses_its_view_if_the_record_stays_unreadable() {
-    check_loss_is_detected_after_read_error(None);
-}
-
-/// Starts an engine whose file has lost its writes. Reads of the record fail for `error_duration`, or
-/// else until the engine has listed its files.
-#[cfg(target_os = "linux")]
-fn check_loss_is_detected_after_read_error(error_duration: Option<Duration>) {
-    let directory = tempfile::tempdir().unwrap();
-    assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
-    damage_file(&get_journal_file(directory.path()), |content| content[PAGE_SIZE..].fill(0));
+    let directory = create_journal_with_lost_write();
     let [path, moved_path] = ["synced-sizes", "moved"].map(|name| directory.path().join(name));
-    fs::rename(&path, &moved_path).unwrap();
-    // A read at offset 0 fails with EIO.
-    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    make_record_unreadable(directory.path());
     let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
     let list_files = async |context: ProcessContext| {
-        if let Some(duration) = error_duration {
-            let path = path.clone();
-            std::thread::spawn(move || {
-                std::thread::sleep(duration);
-                fs::rename(moved_path, path).unwrap();
-            });
-        }
+        let path = path.clone();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_secs(1));
+            fs::rename(moved_path, path).unwrap();
+        });
         context.scan("v1-epoch-0").await.unwrap();
     };
     ProcessContext::run(&lock, list_files).unwrap();
@@ -289,6 +270,111 @@ fn check_loss_is_detected_after_read_error(error_duration: Option<Duration>) {
     fs::remove_file(&path).unwrap();
     let votes = run_engine(directory.path(), 2).unwrap();
     assert!(!votes.contains(&notarize(2)), "the server signed twice");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn record_that_stays_unreadable_marks_the_server_as_restored_once() {
+    let directory = create_journal_with_lost_write();
+    make_record_unreadable(directory.path());
+    assert_eq!([(); 2].map(|()| is_marked_at_start(directory.path())), [true, false]);
+}
+
+#[test]
+fn damaged_record_stops_an_engine_and_stays_until_the_server_is_marked_as_restored() {
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |content| content[0] ^= 0b11,
+        // The size then exceeds a sector.
+        |content| content[5] ^= 0b110,
+        |content| content.fill(0xa5),
+        |content| content.truncate(20),
+    ];
+    for (index, damage) in damages.into_iter().enumerate() {
+        let directory = create_journal_with_lost_write();
+        damage_file(&directory.path().join("synced-sizes"), damage);
+        let message = run_engine(directory.path(), 2).unwrap_err();
+        assert!(message.contains("cannot read synced-sizes"), "damage {index}: {message}");
+        let fail_to_mark = || Err(JournalError::ForeignFile { path: "restore".into() });
+        assert!(discard_damaged_record(directory.path(), fail_to_mark).is_err(), "damage {index}");
+        let marks = [(); 2].map(|()| is_marked_at_start(directory.path()));
+        assert_eq!(marks, [true, false], "damage {index}");
+    }
+}
+
+#[test]
+fn flipped_bit_of_the_record_marks_no_server_and_hides_no_loss() {
+    let directory = create_journal_with_lost_write();
+    let path = directory.path().join("synced-sizes");
+    for bit in 0..8 * 64 {
+        damage_file(&path, |content| content[bit / 8] ^= 1 << (bit % 8));
+        assert!(!is_marked_at_start(directory.path()), "bit {bit}");
+        assert_eq!(find_damage(directory.path()).unwrap().len(), 1, "bit {bit}");
+        damage_file(&path, |content| content[bit / 8] ^= 1 << (bit % 8));
+    }
+}
+
+/// Each sector holds one of its earlier contents, and the file has one of its earlier sizes.
+#[test]
+fn record_after_a_power_loss_or_a_full_disk_marks_no_server() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(!is_marked_at_start(directory.path()));
+    run_engine(directory.path(), 1).unwrap();
+    let content = fs::read(get_journal_file(directory.path())).unwrap();
+    let path = directory.path().join("synced-sizes");
+    let mut versions = vec![vec![0; PAGE_SIZE], fs::read(&path).unwrap()];
+    // The record of 31 views is the first to exceed a sector.
+    for views in [2..=30, 31..=31, 32..=70] {
+        write_synced_files(directory.path(), views, &content);
+        versions.push(fs::read(&path).unwrap());
+    }
+    for (first_index, first) in versions.iter().enumerate() {
+        for (rest_index, rest) in versions.iter().enumerate() {
+            for size in [0, 1024, PAGE_SIZE] {
+                fs::write(&path, &[&first[..512], &rest[512..]].concat()[..size]).unwrap();
+                let case = (first_index, rest_index, size);
+                assert!(!is_marked_at_start(directory.path()), "{case:?}");
+                assert_eq!(find_damage(directory.path()).unwrap(), [], "{case:?}");
+            }
+        }
+    }
+    assert!(run_engine(directory.path(), 2).is_ok());
+}
+
+/// The open part of recheck-5. A power loss in the first write of the first vote leaves the same files.
+#[test]
+#[should_panic(expected = "the server signed twice")]
+fn missing_write_loses_its_view_if_the_record_is_zeroed_too() {
+    let directory = create_journal_with_lost_write();
+    damage_file(&directory.path().join("synced-sizes"), |content| content.fill(0));
+    if !is_marked_at_start(directory.path()) {
+        let votes = run_engine(directory.path(), 2).unwrap();
+        assert!(!votes.contains(&notarize(2)), "the server signed twice");
+    }
+}
+
+/// Returns the directory of an engine that has voted, and whose file has then lost its writes.
+fn create_journal_with_lost_write() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(run_engine(directory.path(), 1).unwrap()[0], notarize(1));
+    damage_file(&get_journal_file(directory.path()), |content| content[PAGE_SIZE..].fill(0));
+    directory
+}
+
+/// Renames the record to `moved`, and leaves a file whose reads at offset 0 fail with EIO.
+#[cfg(target_os = "linux")]
+fn make_record_unreadable(directory: &Path) {
+    fs::rename(directory.join("synced-sizes"), directory.join("moved")).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", directory.join("synced-sizes")).unwrap();
+}
+
+fn is_marked_at_start(directory: &Path) -> bool {
+    let mut is_marked = false;
+    let mark_restored = || {
+        is_marked = true;
+        Ok::<_, JournalError>(())
+    };
+    discard_damaged_record(directory, mark_restored).unwrap();
+    is_marked
 }
 
 /// A power loss can leave the record as it was two changes ago.

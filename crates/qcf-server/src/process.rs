@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use commonware_runtime::Supervisor;
-use qcf_ceremony::{KeyDirectory, load_network};
+use qcf_ceremony::{KeyDirectory, RestoreMark, load_network};
 use qcf_consensus::{
     PeerSender, ProcessContext, Timeouts,
     p2p::start_network,
@@ -81,6 +81,8 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         .build()?;
     let journal_lock = lock_vote_journal(&vote_directory)?;
     if full_disk_error.is_none() {
+        let mark_restored = || KeySource::save_restore_mark(&keys, RestoreMark::Pending);
+        vote_journal::discard_damaged_record(&vote_directory, mark_restored)?;
         vote_journal::repair_damage(&vote_directory)?;
     }
     let result = ProcessContext::run(&journal_lock, async |context| {

@@ -13,7 +13,7 @@ use commonware_formatting::{from_hex, hex};
 use commonware_runtime::Error;
 
 use crate::{
-    synced_sizes::SyncedSizes,
+    synced_sizes::{self, SyncedSizes},
     vote_journal::{
         Damage, FOLLOWER_SUFFIX, PAGE_SIZE, create_header, get_partition, measure_file,
         parse_epoch, parse_view, read_file, repair_file, report_lost_view, report_missing_writes,
@@ -32,7 +32,8 @@ pub(super) struct JournalFiles {
     descriptors: VecDeque<Descriptor>,
     synced_sizes: SyncedSizes,
     has_synced_earlier_writes: bool,
-    has_waited_for_record: bool,
+    /// Why the record could not be loaded for an engine with a signer. The next start handles it.
+    record_error: Option<String>,
 }
 
 /// Its offsets and sizes do not count the header.
@@ -65,7 +66,7 @@ impl JournalFiles {
             descriptors,
             synced_sizes,
             has_synced_earlier_writes,
-            has_waited_for_record: false,
+            record_error: None,
         }
     }
 
@@ -117,16 +118,21 @@ impl JournalFiles {
     /// First records the views of missing files as lost, since an engine opens only the listed files.
     pub fn list_names(&mut self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         // A read error at the start may have been transient.
-        if self.synced_sizes.partition.is_empty() {
+        if self.synced_sizes.partition.is_empty() && self.record_error.is_none() {
             // The first sync of an engine with a signer replaces the record.
             let epoch = parse_epoch(Path::new(partition));
-            let has_signer = epoch.is_some_and(|epoch| partition == get_partition(epoch, true));
-            self.synced_sizes = if has_signer && !self.has_waited_for_record {
-                self.has_waited_for_record = true;
-                SyncedSizes::load_with_retries(&self.directory)
+            if epoch.is_some_and(|epoch| partition == get_partition(epoch, true)) {
+                match SyncedSizes::load_with_retries(&self.directory) {
+                    Ok(record) => self.synced_sizes = record,
+                    Err(error) => self.record_error = Some(error.to_string()),
+                }
             } else {
-                SyncedSizes::load(&self.directory)
-            };
+                self.synced_sizes = SyncedSizes::load(&self.directory);
+            }
+        }
+        if let Some(error) = &self.record_error {
+            let message = format!("cannot read {}: {error}", synced_sizes::FILE_NAME);
+            return Err(io::Error::other(message).into());
         }
         if self.synced_sizes.partition == partition {
             report_missing_writes(&self.directory, &mut self.synced_sizes)

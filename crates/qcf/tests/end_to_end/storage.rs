@@ -124,6 +124,20 @@ fn a_server_that_is_marked_as_restored_votes_only_after_a_block_of_the_others() 
     mark_restored().expect_error(1, "the server is running");
     cluster.kill_servers(&[2, 3]);
     mark_restored().expect_json(0);
+    check_server_waits_for_a_block(&cluster);
+}
+
+#[test]
+fn a_server_with_damaged_synced_sizes_votes_only_after_a_block_of_the_others() {
+    let cluster = TestCluster::launch(4);
+    let path = cluster.load_server_config(3).unwrap().key_directory.join("votes/synced-sizes");
+    cluster.kill_servers(&[2, 3]);
+    fs::write(path, [0xa5; 4096]).unwrap();
+    check_server_waits_for_a_block(&cluster);
+}
+
+/// Starts the stopped servers 3 and 2. Server 3 must not complete the quorum before 2 has returned.
+fn check_server_waits_for_a_block(cluster: &TestCluster) {
     cluster.start_server(3).unwrap();
     // It serves stale reads from the moment at which an unmarked server would vote.
     wait_until("server 3 has noticed the stall", || {
