@@ -324,8 +324,8 @@ impl Client {
 }
 
 impl Profile {
-    /// Returns the registration that [`Client::register`](crate::Client::register) would continue,
-    /// if it began less than a day ago.
+    /// Returns the stored registration, whatever its age. [`Client::register`](crate::Client::register)
+    /// continues it only if it began less than a day ago.
     pub fn get_unfinished_registration(
         &self,
     ) -> Result<Option<UnfinishedRegistration>, ProfileError> {

@@ -559,6 +559,18 @@ fn registration_of_the_page_ends_when_a_command_restarts_it() {
 }
 
 #[test]
+fn address_section_warns_of_expired_keys_beside_an_unfinished_renewal() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 3000);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    wait_until("the keys have run out", || reporter.run(&["fetch"]).stdout.contains("\"expired\""));
+    reporter.run(&["register", REPORTER, "--paste"]).expect_json(1);
+    let page = TestUi::launch(&reporter).get("register");
+    page.expect(200, "Paused");
+    page.expect(200, "have run out");
+}
+
+#[test]
 fn listed_domain_gets_the_one_email_until_the_registration_is_cancelled() {
     let cluster = TestCluster::launch_with(4, |spec| {
         spec.parameters.dkim_domains = ["news.example".to_owned()].into();

@@ -16,7 +16,7 @@ use qcf_client::{
 use super::{AppState, devices::render_devices};
 use crate::describe_send::PROOF_EMAIL_WARNING;
 use crate::{
-    describe::format_time,
+    describe::{describe_key_status, format_time},
     ui::{
         form::{PostedForm, TRUNCATION_WARNING},
         format::render_address,
@@ -124,9 +124,16 @@ fn is_awaiting_codes(status: &Status) -> bool {
 
 async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup, PageError> {
     let devices = app.use_profile(|profile| Ok(profile.list_devices()?)).await?;
+    let key_status = app.use_profile(|profile| Ok(profile.get_completeness()?.key_status)).await?;
+    // Only `render_start` shows the key status itself.
+    let key_warning = html! {
+        @if let Some(warning) = key_status.and_then(|it| describe_key_status(it, "Register")) {
+            (render_banner(Tone::Caution, &warning))
+        }
+    };
     let cause = match status.map(|status| (status, &status.result)) {
         Some((status, None)) => {
-            return Ok(html! { (render_running(status)) (render_devices(&devices)) });
+            return Ok(html! { (key_warning) (render_running(status)) (render_devices(&devices)) });
         }
         Some((_, Some(Err(cause)))) => Some(cause),
         Some((_, Some(Ok(())))) | None => None,
@@ -134,7 +141,7 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
     let typed_address = status.map_or("", |status| status.address.as_str());
     let typed_name = status.map_or("", |status| status.device_name.as_str());
     let content = match load_unfinished_registration(app).await? {
-        Some(unfinished) => render_unfinished(&unfinished),
+        Some(unfinished) => html! { (key_warning) (render_unfinished(&unfinished)) },
         None => render_start(app, typed_address, typed_name).await?,
     };
     Ok(html! {
@@ -148,7 +155,7 @@ fn render_unfinished(unfinished: &UnfinishedRegistration) -> Markup {
     html! {
         (render_heading(&unfinished.address))
         p.status role="status" {
-            (render_badge(Tone::Caution, "Paused")) " It can continue within a day of its start."
+            (render_badge(Tone::Caution, "Paused")) " It can continue within a day of its start. After that, Continue starts a new one."
             @if unfinished.code_count > 0 { " Codes stored so far: " (unfinished.code_count) "." }
         }
         form method="post" action="register" {
