@@ -121,3 +121,18 @@ fn codes_that_are_pasted_in_an_outage_are_kept() {
     cluster.start_all();
     paste(&mails[2]).expect_json(0);
 }
+
+#[test]
+fn command_advises_no_repeat_after_another_has_finished_its_registration() {
+    let cluster = TestCluster::launch(4);
+    let owner = cluster.create_client("owner");
+    let empty_root = tempfile::tempdir().unwrap();
+    let command = owner.build_command(&["register", REPORTER]);
+    let command = command.with_option("--maildir-root", empty_root.path());
+    let waiting_call = std::thread::spawn(|| command.run_json());
+    let mails = wait_for_mails(&cluster, REPORTER, 4);
+    let mut command = owner.build_command(&["register", REPORTER, "--codes"]);
+    command.0.args(&mails);
+    command.run_json().expect_json(0);
+    waiting_call.join().unwrap().expect_error(1, "another run would start a new registration");
+}

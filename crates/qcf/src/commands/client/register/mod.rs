@@ -142,6 +142,7 @@ fn add_advice(error: Error) -> CommandError {
         Error::Register(error @ RegisterError::LegacyNetwork) => {
             (error, Exit::Failed, "No server has seen the address.")
         }
+        Error::Register(error @ RegisterError::Replaced) => (error, Exit::Failed, REPLACED_ADVICE),
         Error::Register(error) => (error, Exit::Failed, "Run the command again to continue."),
         error => return convert_error(error),
     };
@@ -154,3 +155,5 @@ const CHALLENGE_ADVICE: &str =
     "The challenge proof is selected by --paste, --codes, --maildir or --imap.";
 const MORE_CODES_ADVICE: &str = "The codes so far are saved. Look in the junk folder too, and run the command again \
     within a day with --paste, --codes, --maildir or --imap; add --resend if mails were lost.";
+const REPLACED_ADVICE: &str = "Check that call's result first: if it has registered the address, nothing is left \
+    to do, and another run would start a new registration.";

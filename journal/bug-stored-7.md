@@ -1,0 +1,13 @@
+# stored-7: `qcf register` advised a repeat after another call had finished the registration
+
+**Found by** a model's reading of the fix for [upload-1](bug-upload-1.md), and repeated on real processes.
+
+**How it showed.** The waiting command ended with "Run the command again to continue", which would start a second registration.
+
+**Cause.** `Replaced` had the default advice.
+
+**Fix.** It says to check the other call's result first, and what another run would do.
+
+**Cost.** None.
+
+**Test.** `command_advises_no_repeat_after_another_has_finished_its_registration`, which failed without the fix.
