@@ -48,8 +48,9 @@ pub use self::{
     error::{Error, InputError},
     profile::{
         Credential, Device, DeviceLabel, InboxFilter, InboxSummary, Listing, Message, MessageKind,
-        Profile, ProfileError, ProfileErrorKind, ProfileSecret, ReportGuard, SecretChange,
-        SentNote, ThreadEntry, Warning, WarningCause,
+        PassphraseCharacterError, Profile, ProfileError, ProfileErrorKind, ProfileSecret,
+        ReportGuard, SecretChange, SentNote, ThreadEntry, Warning, WarningCause,
+        check_new_passphrase,
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,

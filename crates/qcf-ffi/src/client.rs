@@ -99,6 +99,7 @@ impl Client {
     /// Cancelling its task or coroutine keeps the old one: see `wait_for_secret_undo`.
     pub async fn set_passphrase(&self, passphrase: Option<String>) -> Result<()> {
         let passphrase = Zeroizing::new(passphrase);
+        check_new_passphrase(passphrase.as_deref())?;
         let change = self.change_secret(move |profile| {
             Ok(profile.change_secret(passphrase.as_deref().map(ProfileSecret::Passphrase))?)
         });
@@ -201,6 +202,9 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
         config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));
     let describe_error = |error| QcfError::from_argument("network_toml", error);
     let file = NetworkFile::parse(&config.network_toml).map_err(describe_error)?;
+    if config.profile_directory.as_ref().is_some_and(|directory| !Profile::exists(directory)) {
+        check_new_passphrase(passphrase.as_deref())?;
+    }
     let profile = match config.profile_directory {
         Some(directory) => Profile::open_with_secret(directory, secret)?,
         None => Profile::open_temporary()?,
@@ -217,6 +221,11 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     let client =
         qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
     Ok(client.with_thread_count(config.thread_count.into()))
+}
+
+fn check_new_passphrase(passphrase: Option<&str>) -> Result<()> {
+    let result = passphrase.map_or(Ok(()), qcf_client::check_new_passphrase);
+    result.map_err(|error| QcfError::from_argument("passphrase", error))
 }
 
 fn parse_key(key: &[u8]) -> Result<ProfileSecret<'_>> {

@@ -179,14 +179,7 @@ pub fn describe_health(health: &NetworkHealth) -> String {
 /// control characters.
 pub fn check_passphrase_characters(passphrase: &str) -> anyhow::Result<()> {
     qcf_files::check_text(passphrase)?;
-    let name = match passphrase.chars().find(|it| it.is_control() || *it == '\u{feff}') {
-        None => return Ok(()),
-        Some('\t') => "a tab",
-        Some('\r' | '\n') => "a line break",
-        Some('\u{feff}') => "a byte order mark",
-        Some(_) => "a control character",
-    };
-    anyhow::bail!("it has {name}, which cannot be typed at the prompt")
+    Ok(qcf_client::check_new_passphrase(passphrase)?)
 }
 
 pub fn encode_session_key(key: &SessionKey) -> String {

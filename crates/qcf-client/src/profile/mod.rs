@@ -21,6 +21,7 @@ mod message_store;
 mod migration;
 mod network;
 mod outbox;
+mod passphrase;
 mod proxy;
 mod reencryption;
 mod snapshot;
@@ -47,6 +48,7 @@ pub use self::{
     error::{ProfileError, ProfileErrorKind},
     inbox::{DeviceLabel, Message, MessageKind},
     listing::{Listing, ReportGuard},
+    passphrase::{PassphraseCharacterError, check_new_passphrase},
     reencryption::SecretChange,
     thread::{SentNote, ThreadEntry},
     triage::{InboxFilter, InboxSummary},

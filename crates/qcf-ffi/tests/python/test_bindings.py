@@ -465,6 +465,16 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await (await self.open_client("unencrypted")).set_passphrase("first")
         await self.open_client("unencrypted", passphrase="first")
 
+    async def test_new_passphrase_with_a_line_break_is_refused(self) -> None:
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "a line break"):
+            await self.open_client("typed", passphrase="first\n")
+        client = await self.open_client("typed", passphrase="first")
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "a line break"):
+            await client.set_passphrase("second\n")
+        with self.assertRaises(qcf.QcfError.Passphrase):
+            await self.open_client("typed", passphrase="first\n")
+        await self.open_client("typed", passphrase="first")
+
     async def test_cancelled_passphrase_change_has_its_reported_result(self) -> None:
         client = await self.open_client("encrypted", passphrase="first")
         change = asyncio.create_task(client.set_passphrase("second"))
