@@ -129,14 +129,22 @@ impl Transaction<'_> {
             self.open_mailboxes(&key, &backups, recipient, network, time_ms)?;
         }
         self.put(&scan)?;
-        let mut request_ids = Vec::new();
+        let (mut request_ids, mut closed_id) = (Vec::new(), None);
         for id in backups.iter().map(|backup| backup.id) {
             if !self.is_decoy(Mailbox::Reply(id))? {
                 request_ids.push(id);
             }
-            if is_own == Some(true) && self.get::<OpenRequest>(&id)?.is_some() {
+            let is_open = self.get::<OpenRequest>(&id)?.is_some();
+            if is_own == Some(true) && is_open {
                 self.put(&SavedBackup(id))?;
             }
+            if !is_open && self.get::<OutboxEntry>(&id)?.is_some() {
+                closed_id = Some(id);
+            }
+        }
+        // That request stays closed, so no later closing would erase this copy of its secrets.
+        if let Some(id) = closed_id.filter(|_| is_finished) {
+            self.erase_scans_of_request(&id)?;
         }
         let is_own = is_own.filter(|_| !request_ids.is_empty());
         Ok(RestoreReport {
@@ -162,6 +170,7 @@ impl Transaction<'_> {
         let (decoys, surplus_decoys) = decoys.split_at(decoy_count);
         surplus_decoys.iter().try_for_each(|decoy| self.close_request(&decoy.id))?;
         let expiry_s = to_seconds(time_ms + SLOT_LIFETIME_MS);
+        let mut restored_ids = Vec::new();
         for (index, backup) in backups.iter().chain(decoys).enumerate() {
             let Some(key) = backup.restore_key(network, recipient, expiry_s) else { continue };
             if self.get::<OutboxEntry>(&backup.id)?.is_some() {
@@ -169,10 +178,12 @@ impl Transaction<'_> {
             }
             if index < backups.len() {
                 self.restore_request(backup, recipient)?;
+                restored_ids.push(backup.id);
             }
             self.reopen_request(backup, key, network.get_schedule(), time_ms)?;
         }
-        Ok(())
+        // The upgrade had no key for a request that was already deleted or closed.
+        self.add_tombstones_of_answered_replies(|id, _| restored_ids.contains(id))
     }
 
     fn restore_request(&self, backup: &RequestBackup, recipient: &Address) -> StorageResult<()> {

@@ -6,8 +6,9 @@ use qcf_protocol::Digest;
 
 use super::{Draft, DraftStatus, OutboxEntry, Recipient, SendStatus, drafts::SentDraft};
 use crate::{
-    Error, InputError, Mailbox, Profile,
+    Error, InputError, Mailbox, Profile, ProfileErrorKind,
     profile::{OpenRequest, SentRequest, StorageResult, Transaction},
+    read::AgreedTime,
 };
 
 /// What a deletion did.
@@ -78,6 +79,32 @@ impl Transaction<'_> {
         for (reply_id, request_id) in replies {
             if let Some(tag) = self.derive_reply_tag(reply_id, request_id)? {
                 self.replace_draft_with_tombstone(tag)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Earlier releases stored no tombstone for a deleted reply. Its id is left only in a follow-up that
+    /// answers it, which does not say to which request of the thread it belongs. `is_candidate` selects
+    /// among those by their id, and by whether they were stored before the follow-up.
+    pub(crate) fn add_tombstones_of_answered_replies(
+        &self,
+        is_candidate: impl Fn(&Digest, bool) -> bool,
+    ) -> StorageResult<()> {
+        let requests = self.list::<SentRequest>()?;
+        for (follow_up_index, follow_up) in requests.iter().enumerate() {
+            let recipient = self.get_sent_draft(&follow_up.id)?.map(|sent| sent.draft.recipient);
+            if let Some(Recipient::SenderOf { request_id: reply_id }) = recipient
+                && !self.has_message(&reply_id)?
+            {
+                let thread_id = follow_up.get_thread_id();
+                let candidates = requests.iter().enumerate().filter(|(index, it)| {
+                    is_candidate(&it.id, *index < follow_up_index)
+                        && it.get_thread_id() == thread_id
+                });
+                self.add_reply_tombstones(&Vec::from_iter(
+                    candidates.map(|(_, it)| (reply_id, it.id)),
+                ))?;
             }
         }
         Ok(())
@@ -160,13 +187,23 @@ impl Transaction<'_> {
             }
             self.replace_draft_with_tombstone(*id)?;
         }
-        for id in self.list_sent_ids()?.iter().filter(|id| deletion.deleted_ids.contains(id)) {
+        let sent_ids = BTreeSet::from_iter(self.list_sent_ids()?);
+        for id in sent_ids.intersection(&deletion.deleted_ids) {
             if self.delete_outbox_entry(id)?.is_some_and(|it| it.status != SendStatus::Refused) {
                 deletion.not_withdrawn_ids.insert(*id);
             }
         }
         self.delete_messages(&record_ids)?;
         self.delete_warnings(&record_ids)?;
+        // A deleted copy may have kept an expired note, and the profile may never fetch again.
+        if !(draft_ids.is_empty() && deletion.deleted_ids.is_disjoint(&sent_ids)) {
+            let erase_notes = |time: AgreedTime| self.erase_expired_notes(time.time_ms);
+            match self.get_agreed_time().and_then(|time| time.map_or(Ok(()), erase_notes)) {
+                // Another row's damage must not prevent a deletion.
+                Err(ProfileErrorKind::Damaged(_)) => {}
+                result => result?,
+            }
+        }
         Ok(deletion)
     }
 }

@@ -298,9 +298,11 @@ impl Transaction<'_> {
     }
 
     /// Erases the notes that were saved [`NOTE_RETENTION_MS`] before agreed time `time_ms`, unless
-    /// replies to them can still be read. The note of any other outcome may be the only copy.
+    /// replies to them can still be read. The note of any other outcome may be the only copy. While
+    /// such an entry or a draft holds the same note, the saved one shows that it must not be sent again.
     pub(crate) fn erase_expired_notes(&self, time_ms: u64) -> StorageResult<()> {
-        for mut sent in self.list::<SentDraft>()? {
+        let sent_drafts = self.list::<SentDraft>()?;
+        for sent in &sent_drafts {
             let Some(entry) = self.get::<OutboxEntry>(&sent.record_id)? else { continue };
             let SendStatus::Saved(proof) = &entry.status else { continue };
             // The receipt of a search has the time of that search.
@@ -310,13 +312,28 @@ impl Transaction<'_> {
                 // The remaining drafts were sent later.
                 break;
             }
-            if self.get::<OpenRequest>(&sent.record_id)?.is_none() {
+            if self.get::<OpenRequest>(&sent.record_id)?.is_none()
+                && !self.has_unsaved_copy(&sent.draft, &sent_drafts)?
+            {
                 self.delete::<SentDraft>(&sent.record_id)?;
-                sent.draft.note.clear();
-                self.put(&ExpiredDraft(sent))?;
+                let draft = Draft { note: String::new(), ..sent.draft.clone() };
+                self.put(&ExpiredDraft(SentDraft { record_id: sent.record_id, draft }))?;
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a draft without a record, or one of `sent_drafts` whose record is not saved, has
+    /// the recipient and the note of `draft`.
+    fn has_unsaved_copy(&self, draft: &Draft, sent_drafts: &[SentDraft]) -> StorageResult<bool> {
+        let is_copy = |it: &Draft| (&it.recipient, &it.note) == (&draft.recipient, &draft.note);
+        for sent in sent_drafts.iter().filter(|sent| is_copy(&sent.draft)) {
+            let entry = self.get::<OutboxEntry>(&sent.record_id)?;
+            if entry.is_some_and(|it| !matches!(it.status, SendStatus::Saved(_))) {
+                return Ok(true);
+            }
+        }
+        Ok(self.list::<Draft>()?.iter().any(is_copy))
     }
 
     /// Includes the drafts that have been sent.

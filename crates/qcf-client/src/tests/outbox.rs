@@ -248,3 +248,26 @@ async fn refused_resend_of_a_saved_note_is_not_called_safe_to_send_again() {
     assert_eq!(entry.status, SendStatus::Refused);
     assert!(describe_entry(profile, &entry).unwrap().ends_with("deliver it twice."));
 }
+
+#[tokio::test(start_paused = true)]
+async fn saved_note_is_kept_while_a_refused_entry_holds_it_too() {
+    let simulation = Simulation::new(4);
+    let source = User::new(&simulation);
+    let (profile, options) = (source.get_profile(), SendOptions::default().without_waiting());
+    simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    let report = source.send_with_options(&create_draft("tip"), &options, pending()).await.unwrap();
+    let id = report.id.unwrap();
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    let copy_id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+    let other_id = source.send_saved(&get_ada(), "other").await.id.unwrap();
+    simulation.advance_time(2 * 3_600_000);
+    source.search_unknown_records().await.unwrap();
+    simulation.advance_time(35 * DAY_MS);
+    source.fetch_all().await;
+    assert_eq!(profile.get_sent_draft(&other_id).unwrap(), None);
+    let explanation = describe_entry(profile, &profile.get_outbox_entry(&id).unwrap().unwrap());
+    assert_eq!(explanation.unwrap(), "Nothing of this send will arrive. Its note was sent again.");
+
+    profile.delete(&id).unwrap();
+    assert_eq!(profile.get_sent_draft(&copy_id).unwrap(), None);
+}

@@ -105,10 +105,28 @@ async fn deleted_request_leaves_no_copy_and_can_be_restored_again() {
     for _ in 0..2 {
         assert_eq!(device.restore_requests(&get_bob(), &codename).await.unwrap().request_ids, [id]);
         device.get_profile().delete(&id).unwrap();
-        let connection = rusqlite::Connection::open(device.directory.path().join("profile.db"));
-        let statement = "SELECT count(*) FROM entry WHERE kind = 'backup_scan'";
-        assert_eq!(connection.unwrap().query_row(statement, [], |row| row.get(0)), Ok(0));
+        assert_eq!(count_scans(&device), 0);
     }
+}
+
+fn count_scans(user: &User) -> u32 {
+    let connection = rusqlite::Connection::open(user.directory.path().join("profile.db"));
+    let statement = "SELECT count(*) FROM entry WHERE kind = 'backup_scan'";
+    connection.unwrap().query_row(statement, [], |row| row.get(0)).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_keeps_no_secrets_of_a_closed_request() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let id = pair.send_requests(1).await[0];
+    pair.ada.restore_requests(&get_bob(), &codename).await.unwrap();
+    assert_eq!(count_scans(&pair.ada), 1);
+    pair.advance_to(1, 5 * DAY_MS);
+    pair.ada.fetch_fresh().await;
+    assert_eq!(count_scans(&pair.ada), 0);
+    assert_eq!(pair.ada.restore_requests(&get_bob(), &codename).await.unwrap().request_ids, [id]);
+    assert_eq!(count_scans(&pair.ada), 0, "the scan holds the closed request's secrets");
 }
 
 #[tokio::test(start_paused = true)]
@@ -239,6 +257,21 @@ async fn restore_brings_back_no_answered_reply_that_an_earlier_release_deleted()
     delete_without_tombstone(pair.ada.get_profile(), &reply_id, &request_id);
     pair.send_reply(&request_id, "later").await;
     assert_eq!(restore_after_upgrade(&pair, &codename, &request_id).await, ["later"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_brings_back_no_answered_reply_that_an_earlier_release_deleted_with_its_request() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let request_id = pair.send_requests(1).await[0];
+    pair.send_reply(&request_id, "deleted").await;
+    let reply_id = pair.ada.fetch_fresh().await.messages[0].id;
+    let _ = pair.ada.reply(&reply_id, &create_note("follow-up")).await.unwrap();
+    delete_without_tombstone(pair.ada.get_profile(), &reply_id, &request_id);
+    pair.ada.get_profile().delete(&request_id).unwrap();
+    pair.send_reply(&request_id, "later").await;
+    pair.ada.restore_requests(&get_bob(), &codename).await.unwrap();
+    assert_eq!(list_notes(&pair.ada.fetch_fresh().await), ["later"]);
 }
 
 /// A copy of an earlier release's profile that overlapped a fetch has the new cursor and the old inbox.

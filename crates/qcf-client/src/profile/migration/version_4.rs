@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Mailbox, Recipient,
+    Mailbox,
     profile::{
-        Device, Entry, ProfileErrorKind, SentRequest, StorageResult, Transaction,
-        message_store::SummaryKind,
+        Device, Entry, ProfileErrorKind, StorageResult, Transaction, message_store::SummaryKind,
     },
     read::{AgreedTime, QueueCounts, QueuedPage, Subscription},
 };
@@ -84,22 +83,8 @@ fn reopen_period(transaction: &Transaction) -> StorageResult<()> {
     Ok(())
 }
 
-/// Earlier versions stored no tombstone for a deleted reply. Its id is left only in a follow-up that
-/// answers it, which does not say to which of the thread's earlier requests it belongs.
 fn add_tombstones_of_answered_replies(transaction: &Transaction) -> StorageResult<()> {
-    let requests = transaction.list::<SentRequest>()?;
-    for (index, follow_up) in requests.iter().enumerate() {
-        let recipient = transaction.get_sent_draft(&follow_up.id)?.map(|sent| sent.draft.recipient);
-        if let Some(Recipient::SenderOf { request_id: reply_id }) = recipient
-            && !transaction.has_message(&reply_id)?
-        {
-            let thread_id = follow_up.get_thread_id();
-            let candidates = requests[..index].iter().filter(|it| it.get_thread_id() == thread_id);
-            transaction
-                .add_reply_tombstones(&Vec::from_iter(candidates.map(|it| (reply_id, it.id))))?;
-        }
-    }
-    Ok(())
+    transaction.add_tombstones_of_answered_replies(|_, is_earlier| is_earlier)
 }
 
 /// Version 1 had no count, and later versions counted a page twice that was queued twice.
