@@ -16,7 +16,10 @@ use super::{
 };
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
-    core::{FreshCheckpoint, MAX_CALL_DURATION, TimeoutError, get_collection_interval},
+    core::{
+        FreshCheckpoint, MAX_CALL_DURATION, Outcome, TimeoutError, UnknownCause,
+        get_collection_interval,
+    },
     profile::{Entry, StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
 };
@@ -68,6 +71,8 @@ enum TurnResult {
     /// Holds `None` for a backup, and if the entry was deleted meanwhile.
     Final(Option<Box<OutboxEntry>>),
     RetryAt(Digest, Instant),
+    /// Like `RetryAt`, after the request to the mix has failed.
+    Failed(Digest, Instant, Box<UnknownCause>),
     /// The link has failed, so no turn has run.
     Unreachable(Box<TimeoutError>),
 }
@@ -101,12 +106,13 @@ impl Client {
         Ok(self.profile.run_blocking(|profile| profile.list_outbox()).await?)
     }
 
-    /// Like [`Self::resolve_outbox`], without the list. Returns the cause if it could not connect.
-    pub async fn collect_receipts(&self) -> Result<Option<TimeoutError>, Error> {
+    /// Like [`Self::resolve_outbox`], without the list. Returns the cause if a request failed.
+    pub async fn collect_receipts(&self) -> Result<Option<UnknownCause>, Error> {
         self.check_proxy().await?;
         let results = self.collect_due_receipts(None, Caller::Outbox).await?;
         Ok(results.into_iter().find_map(|result| match result {
-            TurnResult::Unreachable(error) => Some(*error),
+            TurnResult::Unreachable(error) => Some(UnknownCause::Timeout(*error)),
+            TurnResult::Failed(_, _, cause) => Some(*cause),
             _ => None,
         }))
     }
@@ -162,7 +168,9 @@ impl Client {
             for result in results.unwrap_or_default() {
                 match result {
                     TurnResult::Final(entry) => entry.into_iter().for_each(&on_final),
-                    TurnResult::RetryAt(id, time) => drop(retry_times.insert(id, time)),
+                    TurnResult::RetryAt(id, time) | TurnResult::Failed(id, time, _) => {
+                        retry_times.insert(id, time);
+                    }
                     TurnResult::Unreachable(_) => {}
                 }
             }
@@ -244,10 +252,10 @@ impl Client {
         let Some(pending) = entry.status.get_pending_receipt() else {
             return Ok(TurnResult::Final(None));
         };
-        let retry_later = || {
+        let get_retry_time = || {
             let interval =
                 checkpoint.map(|it| get_collection_interval(&pending.slot, it.estimate_time_ms()));
-            TurnResult::RetryAt(id, Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL))
+            Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL)
         };
         let permit = connections.acquire().await;
         if let Some(checkpoint) = checkpoint {
@@ -257,7 +265,7 @@ impl Client {
                 && !self.repeat_upload(id, envelope, deadline).await?
                 && checkpoint.estimate_time_ms() < pending.slot.end_ms
             {
-                return Ok(retry_later());
+                return Ok(TurnResult::RetryAt(id, get_retry_time()));
             }
             let due_time = checkpoint.to_instant(pending.due_ms);
             if due_time > Instant::now() + MAX_DUE_WAIT {
@@ -272,7 +280,12 @@ impl Client {
         let (outcome, _) = self.core.collect_receipt_with_guard(pending, time_ms, permit).await;
         Ok(match SendEvent::from_outcome(&outcome) {
             Some(event) => TurnResult::Final(self.record_event(id, event).await?.map(Box::new)),
-            None => retry_later(),
+            None => match outcome {
+                Outcome::Unknown(cause @ UnknownCause::Collection(_)) => {
+                    TurnResult::Failed(id, get_retry_time(), cause.into())
+                }
+                _ => TurnResult::RetryAt(id, get_retry_time()),
+            },
         })
     }
 

@@ -271,3 +271,16 @@ async fn saved_note_is_kept_while_a_refused_entry_holds_it_too() {
     profile.delete(&id).unwrap();
     assert_eq!(profile.get_sent_draft(&copy_id).unwrap(), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn collection_returns_a_failure_that_follows_its_checkpoint() {
+    let simulation = Simulation::new(4);
+    let (source, options) = (User::new(&simulation), SendOptions::default().without_waiting());
+    let _ = source.send_with_options(&create_draft("tip"), &options, pending()).await.unwrap();
+    simulation.advance_time(1_200_000);
+    simulation.set_mix_behavior(MixBehavior::Dead);
+    assert!(source.collect_receipts().await.unwrap().is_some(), "the failure was not returned");
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    assert!(source.collect_receipts().await.unwrap().is_none());
+    assert!(matches!(source.get_profile().list_outbox().unwrap()[0].status, SendStatus::Saved(_)));
+}

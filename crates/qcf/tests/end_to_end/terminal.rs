@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{Read, Write},
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
     sync::{Arc, Mutex},
 };
 
@@ -397,4 +397,83 @@ fn wipe_during_the_prompt_for_the_passphrase_leaves_no_profile() {
     terminal.answer_hidden_prompt("Passphrase: ", "open sesame\r");
     let output = terminal.expect_exit(1);
     assert!(output.contains("has been wiped") && !profile.exists(), "{output}");
+}
+
+#[test]
+fn wipe_during_the_wait_for_the_passphrase_file_leaves_no_profile() {
+    let directory = tempfile::tempdir().unwrap();
+    let [profile, pipe] = ["profile", "pipe"].map(|name| directory.path().join(name));
+    qcf_client::Profile::open(&profile, Some("open sesame")).unwrap();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let inbox = QcfCommand::new(&["inbox"]).with_option("--profile", &profile);
+    let inbox = inbox.with_option("--passphrase-file", &pipe);
+    let call = std::thread::spawn(|| inbox.run_json());
+    // This returns once the command has opened the pipe.
+    let mut writer = File::create(&pipe).unwrap();
+    qcf_client::Profile::wipe(&profile).unwrap();
+    writer.write_all(b"open sesame").unwrap();
+    drop(writer);
+    call.join().unwrap().expect_error(1, "has been wiped");
+    assert!(!profile.exists());
+}
+
+#[test]
+fn resend_that_asks_does_not_repeat_what_another_has_sent_meanwhile() {
+    let denying = DenyingCluster::launch();
+    let source = denying.cluster.create_client("source");
+    let id = denying.send_without_receipt(&source, "tip");
+    let arguments = ["send", "ada@gmial.com", "--draft", &id, "--no-wait", "--yes"];
+    let mut terminal = Terminal::spawn(source.build_command(&arguments[..5]), 80);
+    terminal.wait_for_text("[y/N]");
+    terminal.input.write_all(b"y\n").unwrap();
+    terminal.wait_for_text("gmail.com");
+    source.run(&arguments).expect_json(4);
+    terminal.input.write_all(b"y\n").unwrap();
+    let output = terminal.wait_for_text("exit code ");
+    let profile = source.open_client().get_profile().clone();
+    assert_eq!(profile.list_outbox().unwrap().len(), 2, "{output}");
+    assert_eq!(profile.list_drafts().unwrap(), []);
+    terminal.expect_exit(2);
+}
+
+#[test]
+fn kept_reply_to_a_deleted_request_is_not_offered_for_sending() {
+    use qcf_client::{Draft, Recipient};
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let sent = cluster.create_client("source").send(REPORTER, "tip");
+    assert_eq!(reporter.fetch_notes(), ["tip"]);
+    let profile = reporter.open_client().get_profile().clone();
+    let request_id = profile.find_id(sent["id"].as_str().unwrap()).unwrap();
+    let draft = Draft::new(Recipient::SenderOf { request_id }, "old text");
+    profile.save_draft(&draft).unwrap();
+    let edit = reporter.build_command(&["send", "--draft", &draft.id.to_string(), "--edit"]);
+    let mut terminal = Terminal::spawn(edit, 80);
+    terminal.wait_for_text("Ctrl-D");
+    profile.delete(&request_id).unwrap();
+    terminal.input.write_all(b"new text\n\x04").unwrap();
+    let output = terminal.expect_exit(2);
+    assert!(output.contains("cannot be sent") && !output.contains("sends it"), "{output}");
+    assert_eq!(profile.list_drafts().unwrap()[0].note, "new text");
+}
+
+#[test]
+fn outbox_lists_and_warns_under_the_write_lock_of_another_process() {
+    const LOCK_SCRIPT: &str = "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1]); \
+        connection.execute('BEGIN IMMEDIATE'); print(flush=True); sys.stdin.read()";
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    source.run(&["send", REPORTER, "--note", "tip", "--no-wait"]).expect_json(4);
+    let mut command = Command::new("python3");
+    command.args(["-c", LOCK_SCRIPT]).arg(source.profile.join("profile.db"));
+    let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    wait_until("the receipt is due", || {
+        let output = source.build_command(&["outbox", "--json"]).run_text();
+        assert_eq!(output.expect_json(0)["entries"][0]["note"], "tip");
+        output.stderr.contains("holds its lock")
+    });
+    // This closes its standard input first.
+    holder.wait().unwrap();
 }

@@ -103,8 +103,11 @@ impl ProfileArguments {
     /// On a terminal, offers a passphrase before it creates an unencrypted profile.
     fn unlock_profile(&self) -> Result<Profile, CommandError> {
         let directory = self.get_directory()?;
+        // The passphrase file may be a pipe, and a wipe may come before its content.
+        let has_existed = Profile::exists(directory);
+        let is_new = || !has_existed && !Profile::exists(directory);
         let mut passphrase = read_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_VARIABLE)?;
-        if is_interactive() && passphrase.is_none() && !Profile::exists(directory) {
+        if is_interactive() && passphrase.is_none() && is_new() {
             print_diagnostic(&format!(
                 "Creating the profile {}. A passphrase encrypts its keys and notes.",
                 directory.display()
@@ -114,10 +117,15 @@ impl ProfileArguments {
                 "cannot ask for a passphrase",
             )?;
         }
-        if let Some(passphrase) = passphrase.as_ref().filter(|_| !Profile::exists(directory)) {
+        if let Some(passphrase) = passphrase.as_ref().filter(|_| is_new()) {
             check_new_passphrase(passphrase)?;
         }
-        let profile = match Profile::open(directory, passphrase.as_deref().map(String::as_str)) {
+        let secret = passphrase.as_deref().map(String::as_str);
+        let result = match has_existed {
+            true => Profile::open_existing(directory, secret),
+            false => Profile::open(directory, secret),
+        };
+        let profile = match result {
             Err(error @ ProfileError { kind: ProfileErrorKind::PassphraseRequired, .. }) => {
                 let hint =
                     format!("{error}; pass --passphrase-file FILE or set {PASSPHRASE_VARIABLE}");

@@ -87,14 +87,16 @@ pub fn get_named_option(draft: &Draft) -> &'static str {
     if draft.is_named() { " --named" } else { "" }
 }
 
-/// The outbox can be listed without a connection, and on a disk that takes no write.
+/// The outbox can be listed without a connection, and from a profile that takes no write.
 async fn collect_receipts(client: &Client) -> Result<(), Error> {
     let cause = match client.collect_receipts().await {
         Ok(None) => return Ok(()),
         Ok(Some(error)) => error.to_string(),
-        Err(Error::Profile(error @ ProfileError { kind: ProfileErrorKind::Io(_), .. })) => {
-            error.to_string()
-        }
+        Err(Error::Profile(
+            error @ ProfileError {
+                kind: ProfileErrorKind::Io(_) | ProfileErrorKind::Locked, ..
+            },
+        )) => error.to_string(),
         Err(error) => return Err(error),
     };
     print_warning(format!(

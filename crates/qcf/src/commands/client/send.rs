@@ -110,11 +110,13 @@ struct DraftEdit {
     is_copied: bool,
     /// The outbox entry with an unknown outcome that the command sends again, under a new draft id.
     resent_id: Option<Digest>,
+    /// With `resent_id`, the outbox entries from before the command's first question.
+    known_ids: Vec<Digest>,
 }
 
 impl From<Draft> for DraftEdit {
     fn from(draft: Draft) -> Self {
-        Self { draft, base: None, is_copied: false, resent_id: None }
+        Self { draft, base: None, is_copied: false, resent_id: None, known_ids: Vec::new() }
     }
 }
 
@@ -137,12 +139,34 @@ impl DraftEdit {
         self.base.as_ref().is_some_and(|base| base.note != self.draft.note)
     }
 
-    /// Fails if the entry `resent_id` has been deleted, which the send of `draft` would not notice.
+    /// Fails if the entry `resent_id` has been deleted or sent again by another command, which the send of
+    /// `draft` would not notice.
     fn check_resent_entry(&mut self, profile: &Profile) -> Result<(), CommandError> {
         let Some(id) = self.resent_id else { return Ok(()) };
-        let result = find_draft(profile, &id.to_string()).map(drop);
+        let result = find_draft(profile, &id.to_string())
+            .and_then(|_| self.check_other_resends(profile).map_err(convert_error));
         self.is_copied |= result.is_err() && !self.has_unstored_note();
         result
+    }
+
+    /// Reads the drafts first, since a send moves its text from there to the outbox.
+    fn check_other_resends(&self, profile: &Profile) -> Result<(), Error> {
+        let drafts = profile.list_drafts_with_sending_flag()?;
+        if drafts.iter().any(|(it, is_sending)| *is_sending && has_same_text(it, &self.draft)) {
+            return Err(InputError::DraftBeingSent.into());
+        }
+        for entry in profile.list_outbox()? {
+            let record_id = entry.get_id();
+            if !self.known_ids.contains(&record_id)
+                && entry.status != SendStatus::Refused
+                && profile
+                    .get_sent_draft(&record_id)?
+                    .is_some_and(|it| has_same_text(&it, &self.draft))
+            {
+                return Err(InputError::DraftAlreadySent { record_id }.into());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -155,6 +179,9 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
         return common.run(Mode::StoredDraft, |profile| {
             let (mut draft, unknown_id) = find_draft(profile, prefix)?;
             let base = Some(draft.clone());
+            let entries =
+                unknown_id.map(|_| profile.list_outbox()).transpose().map_err(convert_error)?;
+            let known_ids = entries.iter().flatten().map(|entry| entry.get_id()).collect();
             let copy_id = profile.find_unknown_copy(&draft).map_err(convert_error)?;
             let offer =
                 unknown_id.or(copy_id).map(|id| describe_resend(&format_search_command(&id)));
@@ -163,7 +190,7 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             if arguments.edit || common.note.is_some() {
                 draft = Draft { id: draft.id, ..common.create_draft(draft.recipient)? };
             }
-            Ok(DraftEdit { base, resent_id: unknown_id, ..draft.into() })
+            Ok(DraftEdit { base, resent_id: unknown_id, known_ids, ..draft.into() })
         });
     }
     let text = read_address_text(arguments.address.as_deref())?;
@@ -291,6 +318,15 @@ fn keep_draft_after(error: CommandError, profile: &Profile, edit: &DraftEdit) ->
     }
     let Ok(Some(id)) = keep_draft(profile, edit) else { return error };
     let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(&edit.draft));
+    if let Recipient::SenderOf { request_id } = &edit.draft.recipient
+        && matches!(profile.get_message(request_id), Ok(None))
+    {
+        let cause = anyhow!(
+            "{cause:#}\nThe note is kept as a draft, which cannot be sent: the inbox lacks the message \
+             that it answers. `qcf outbox` shows it, and `qcf delete {id}` erases it."
+        );
+        return CommandError { cause, ..error };
+    }
     let cause = anyhow!(
         "{cause:#}\nThe note is kept as a draft: `qcf outbox` shows it, `qcf send [ADDRESS] --draft {id}{option} \
          [--edit]` sends it, and `qcf delete {id}` erases it."
