@@ -89,11 +89,9 @@ impl MixConfig {
     /// Returns whether the mix has verified configurations and no intact copy of them. It writes
     /// them before any file of a slot.
     fn has_lost_state(&self, states: &[Option<Network>]) -> bool {
-        let has_files = |role| {
-            self.data_directory
-                .join(role)
-                .read_dir()
-                .is_ok_and(|mut entries| entries.next().is_some())
+        let has_files = |role| match self.data_directory.join(role).read_dir() {
+            Ok(mut entries) => entries.next().is_some(),
+            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         };
         (!states.is_empty() || has_files("entry") || has_files("exit"))
             && states.iter().all(Option::is_none)
@@ -114,7 +112,8 @@ impl MixConfig {
         let load_state = |path: PathBuf| {
             load_network(&path).inspect_err(|error| tracing::error!("{error}")).ok()
         };
-        self.list_state_files().into_iter().filter(|path| path.exists()).map(load_state).collect()
+        let may_exist = |path: &PathBuf| path.try_exists().unwrap_or(true);
+        self.list_state_files().into_iter().filter(may_exist).map(load_state).collect()
     }
 
     fn list_state_files(&self) -> [PathBuf; 2] {
@@ -153,6 +152,19 @@ mod tests {
         let example = MixConfig::parse(EXAMPLE, Path::new("/etc/qcf-mix")).unwrap();
         assert_eq!(example.round_trip_ms, get_default_round_trip_ms());
         assert_eq!(example.network_file, Path::new("/etc/qcf-mix/network.toml"));
+    }
+
+    #[test]
+    fn path_that_cannot_be_examined_is_not_absent() {
+        let has_lost_state = ["other", "network.toml", "entry", "exit"].map(|name| {
+            let directory = tempfile::tempdir().unwrap();
+            let mut config = MixConfig::parse(EXAMPLE, Path::new("")).unwrap();
+            config.data_directory = directory.path().to_owned();
+            // Every call on a link to itself fails with `ELOOP`.
+            std::os::unix::fs::symlink(name, directory.path().join(name)).unwrap();
+            config.has_lost_state(&config.load_states())
+        });
+        assert_eq!(has_lost_state, [false, true, true, true]);
     }
 
     #[test]
