@@ -71,7 +71,7 @@ pub(super) fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
 /// Returns the first part of `entity`, if that is text, hides no ticket number, and no later part has one.
 fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
     let leaf = find_first_leaf(entity)?;
-    let part = parse_mail(leaf).ok()?;
+    let part = parse_leaf(leaf)?;
     // A responder may close a stranger's multipart, with a line of dashes or his name.
     let is_multipart = leaf.len() < entity.len();
     if is_multipart && has_hidden_ticket_number(&entity[parse_headers(entity).ok()?.1..]) {
@@ -80,13 +80,13 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
     let mut leaves = Vec::new();
     collect_leaves(entity, MAX_MULTIPART_DEPTH, &mut leaves)?;
     for later_leaf in leaves.iter().skip(1) {
-        let part = parse_mail(later_leaf).ok()?;
+        let part = parse_leaf(later_leaf)?;
         if part.ctype.mimetype.starts_with("text/") && has_ticket_number(&decode_text_part(&part)?)
         {
             return None;
         }
     }
-    match get_keyword(&part.ctype.mimetype) {
+    match part.ctype.mimetype.as_str() {
         "text/plain" | "text/html"
             if has_hidden_ticket_number(&leaf[parse_headers(leaf).ok()?.1..]) =>
         {
@@ -105,7 +105,7 @@ fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
 fn decode_text_part(part: &ParsedMail) -> Option<String> {
     // The library reads an encoding with white space or a comment as none.
     let encoding = part.headers.get_first_value("Content-Transfer-Encoding");
-    let encoding = encoding.map(|value| get_keyword(&value).to_lowercase());
+    let encoding = encoding.map(|value| remove_comments(&value).trim().to_lowercase());
     let body = &part.raw_bytes[parse_headers(part.raw_bytes).ok()?.1..];
     let (source, text) = match Body::new(body, &part.ctype, &encoding) {
         Body::Base64(it) | Body::QuotedPrintable(it) => {
@@ -117,12 +117,36 @@ fn decode_text_part(part: &ParsedMail) -> Option<String> {
     if has_hidden_ticket_number(&source) {
         return None;
     }
-    Some(if get_keyword(&part.ctype.mimetype) == "text/html" { remove_markup(&text) } else { text })
+    Some(if part.ctype.mimetype == "text/html" { remove_markup(&text) } else { text })
 }
 
-/// Returns a MIME header's `value` without the white space around it, or a comment after it.
-fn get_keyword(value: &str) -> &str {
-    value.split('(').next().unwrap_or_default().trim()
+/// Parses an entity that is no multipart. The library reads a comment as part of the type or the charset.
+fn parse_leaf(leaf: &[u8]) -> Option<ParsedMail<'_>> {
+    let mut part = parse_mail(leaf).ok()?;
+    if let Some(value) = part.headers.get_first_value("Content-Type") {
+        part.ctype = parse_content_type(&remove_comments(&value));
+    }
+    Some(part)
+}
+
+/// Returns a MIME header's `value` with a space in place of each comment (RFC 5322, section 3.2.2).
+fn remove_comments(value: &str) -> String {
+    let (mut text, mut depth, mut is_quoted, mut is_escaped) = (String::new(), 0, false, false);
+    for character in value.chars() {
+        let was_in_comment = depth > 0;
+        match character {
+            _ if is_escaped => is_escaped = false,
+            '\\' => is_escaped = is_quoted || was_in_comment,
+            '"' if !was_in_comment => is_quoted = !is_quoted,
+            '(' if !is_quoted => depth += 1,
+            ')' if was_in_comment => depth -= 1,
+            _ => {}
+        }
+        if depth == 0 {
+            text.push(if was_in_comment { ' ' } else { character });
+        }
+    }
+    text
 }
 
 /// Returns the first entity that is no multipart. The library would parse every part, and read the

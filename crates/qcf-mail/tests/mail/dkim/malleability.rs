@@ -77,3 +77,30 @@ async fn white_space_or_a_comment_in_a_signed_mime_header_does_not_change_the_te
     }
     assert_eq!(refusals, cases.map(|(_, expected)| expected));
 }
+
+#[tokio::test]
+async fn comment_anywhere_in_a_signed_mime_header_does_not_change_the_text() {
+    let fixture = Fixture::start().await;
+    let names = [&HEADERS[..], &["Content-Type", "Content-Transfer-Encoding"]].concat();
+    let signer = fixture.create_signer("news.example", "main", &names);
+    let proof = PROOF.get_body();
+    let [latin1_ticket, utf8_ticket] =
+        ["=A0", "=C2=A0"].map(|space| format!("{proof}\r\nTicket{space}123\r\n"));
+    let marked_proof = format!("=EF=BB=BF{proof}");
+    let cases = [
+        ("text/plain; charset=utf-8", "(Plain text) ", &utf8_ticket, Some(AlteredText)),
+        ("text/plain; charset=iso-8859-1 (Plain text)", "", &latin1_ticket, Some(AlteredText)),
+        ("text/plain; charset=utf-8 (Plain text)", "", &marked_proof, None),
+        (r"(a (b) \) c;) text/plain; charset=utf-8", "", &marked_proof, None),
+        (r#"text/plain; name="\"("; charset=utf-8"#, "", &marked_proof, None),
+    ];
+    let mut refusals = Vec::new();
+    for (media_type, comment, body, _) in cases {
+        let headers = format!(
+            "Content-Type: {media_type}\r\nContent-Transfer-Encoding: {comment}quoted-printable\r\n"
+        );
+        let message = sign_with(&signer, &replace_body(&headers, body));
+        refusals.push(fixture.get_refusal(&message).await);
+    }
+    assert_eq!(refusals, cases.map(|(.., expected)| expected));
+}
