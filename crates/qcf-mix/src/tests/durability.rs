@@ -108,6 +108,21 @@ fn full_disk_acknowledges_nothing_and_keeps_the_earlier_envelopes() {
     assert_recovery(&mut fixture, directory.path(), observed, "a full disk");
 }
 
+#[test]
+fn transient_write_and_read_errors_erase_no_acknowledged_envelope() {
+    let directory = tempdir().unwrap();
+    let (mut fixture, disk) = (Fixture::new(SETTINGS), FaultyDisk::attach(&directory));
+    let route = fixture.open_route(directory.path()).unwrap();
+    let offer = fixture.get_offer(&route).unwrap();
+    let senders = [(); 2].map(|()| fixture.create_sender(&offer));
+    route.upload(&senders[0]).unwrap();
+    disk.add_transient_errors(2);
+    route.upload(&senders[1]).unwrap();
+    drop(route);
+    let observed = Observations { acknowledged: senders.into(), ..Default::default() };
+    assert_recovery(&mut fixture, directory.path(), observed, "2 transient errors");
+}
+
 fn flip_bits(path: &Path, offset: usize, mask: u8) {
     let mut content = fs::read(path).unwrap();
     content[offset] ^= mask;

@@ -64,6 +64,8 @@ struct Device {
     is_full: bool,
     is_copy_on_write: bool,
     are_reads_failing: bool,
+    /// How many more reads and writes fail with `EIO`.
+    transient_error_count: u64,
     /// The path and block index of each unreadable block.
     bad_blocks: BTreeSet<(PathBuf, u64)>,
     counters: Counters,
@@ -120,6 +122,11 @@ impl FaultyDisk {
         self.device.lock().are_reads_failing = are_reads_failing;
     }
 
+    /// Fails the next `error_count` reads and writes with `EIO`, although no block is bad.
+    pub fn add_transient_errors(&self, error_count: u64) {
+        self.device.lock().transient_error_count += error_count;
+    }
+
     /// Makes the 4,096-byte blocks that overlap `offsets` unreadable in the file at `path`, which is
     /// relative to the root. As with a bad sector under a page cache, a read, a partial write or a
     /// partial truncation of such a block fails with `EIO`, and a write of all its bytes restores it.
@@ -164,7 +171,14 @@ impl Device {
         if needs_space && self.is_full { Err(Errno::NOSPC.into()) } else { Ok(()) }
     }
 
-    fn admit_read(&self, path: &Path, offsets: &Range<u64>) -> io::Result<()> {
+    fn admit_transfer(&mut self) -> io::Result<()> {
+        let Some(count) = self.transient_error_count.checked_sub(1) else { return Ok(()) };
+        self.transient_error_count = count;
+        Err(Errno::IO.into())
+    }
+
+    fn admit_read(&mut self, path: &Path, offsets: &Range<u64>) -> io::Result<()> {
+        self.admit_transfer()?;
         if self.are_reads_failing {
             Err(Errno::NXIO.into())
         } else {
@@ -179,6 +193,7 @@ impl Device {
     }
 
     fn admit_write(&mut self, path: &Path, offsets: &Range<u64>, file_size: u64) -> io::Result<()> {
+        self.admit_transfer()?;
         self.admit_call(offsets.end > file_size || self.is_copy_on_write)?;
         for block in list_blocks(offsets) {
             if offsets.start <= block * BLOCK_SIZE && (block + 1) * BLOCK_SIZE <= offsets.end {
