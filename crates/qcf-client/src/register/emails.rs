@@ -141,4 +141,24 @@ mod tests {
         emails.record_refusal(&copy, 13, ProofError::MissingAttestation);
         assert_eq!(emails.list_plausible().count(), 1);
     }
+
+    /// A change of a server's candidate cancels its upload. See `journal/bug-remail-3.md`.
+    #[test]
+    #[should_panic(expected = "one refusing server cancelled")]
+    fn server_that_refuses_every_copy_cancels_another_servers_upload_once_at_most() {
+        let copies = Vec::from_iter((0..9).map(|index| vec![index]));
+        let mut emails = Emails::new(&copies, 4);
+        let select_email =
+            |emails: &Emails, index| Some(emails.select_candidate(index)?.bytes.clone());
+        let mut cancellation_count = 0;
+        while let Some(email) = select_email(&emails, 0) {
+            let upload = select_email(&emails, 4);
+            emails.record_refusal(&email, 0, ProofError::MissingAttestation);
+            cancellation_count += usize::from(select_email(&emails, 4) != upload);
+        }
+        assert!(
+            cancellation_count <= 1,
+            "one refusing server cancelled {cancellation_count} uploads"
+        );
+    }
 }
