@@ -219,6 +219,7 @@ impl ChangeFile {
             }
         };
         // The operator may have joined another reshare while this one waited.
+        let _lock = keys.acquire_lock()?;
         keys.withdraw_other_consents(&attempt)?;
         attempt.store_consent()?;
         Ok(linger)

@@ -107,6 +107,10 @@ pub(crate) fn erase_path(path: &Path) -> Result<(), Error> {
 /// Fails if [`erase_path`] would fail at or below `path` for the user `user_id`. Modes do not count,
 /// since the erasure changes them.
 pub(crate) fn check_erasable(path: &Path, user_id: u32) -> Result<(), Error> {
+    // A volume's own directory belongs to root, and no erasure covers it.
+    if path.ends_with("lost+found") {
+        return Ok(());
+    }
     let metadata = match fs::metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result.map_err(Error::wrap_io(path))?,
@@ -196,6 +200,16 @@ mod tests {
         symlink(root.path().join("share"), link.join("roster.key")).unwrap();
         let message = check_erasable(&link, 0).unwrap_err().to_string();
         assert!(message.contains("roster.key: it is a symbolic link"), "{message}");
+    }
+
+    #[test]
+    fn recovery_directory_of_a_volume_is_not_checked() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join("lost+found")).unwrap();
+        symlink("/bin/sh", root.path().join("lost+found/#12")).unwrap();
+        check_erasable(root.path(), 0).unwrap();
+        fs::rename(root.path().join("lost+found"), root.path().join("0-retired")).unwrap();
+        check_erasable(root.path(), 0).unwrap_err();
     }
 
     /// The open part of recheck-4.

@@ -276,9 +276,7 @@ impl KeyDirectory {
     /// Does nothing if the saved network has as many transitions. The server's tasks and `qcf change join`
     /// may call it at the same time.
     pub fn save_transitions(&self, network: &Network) -> Result<(), Error> {
-        let lock =
-            File::open(&self.path).and_then(|directory| directory.lock().map(|()| directory));
-        let _lock = lock.map_err(Error::wrap_io(&self.path))?;
+        let _lock = self.acquire_lock()?;
         if self
             .load_transitions()
             .is_ok_and(|transitions| transitions.len() as u64 >= network.get_config().epoch)
@@ -304,6 +302,13 @@ impl KeyDirectory {
     /// The directory may not exist yet.
     pub fn get_vote_directory(&self) -> PathBuf {
         self.path.join(VOTE_DIRECTORY)
+    }
+
+    /// Excludes every other holder until the result is dropped.
+    pub(crate) fn acquire_lock(&self) -> Result<File, Error> {
+        let lock =
+            File::open(&self.path).and_then(|directory| directory.lock().map(|()| directory));
+        lock.map_err(Error::wrap_io(&self.path))
     }
 
     pub(crate) fn withdraw_other_consents(&self, kept: &Attempt) -> Result<(), Error> {

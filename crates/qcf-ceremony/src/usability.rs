@@ -115,24 +115,24 @@ pub(crate) fn check_config_size(parameters: &Parameters, roster: &Roster) -> Res
 }
 
 /// A handover to `members` holds the parameters, and must fit the limit of a change. A proposal that
-/// does not enlarge the `current` parameters passes. A layout without desks does not count, since
-/// removing the desks takes one.
+/// adds no desks to the `current` parameters passes, since the next change can undo all else. A layout
+/// without desks does not count, since removing the desks takes one.
 pub(crate) fn check_handover_room<'a>(
     parameters: &Parameters,
     current: Option<&Parameters>,
     members: impl IntoIterator<Item = &'a Descriptor>,
 ) -> Result<(), Error> {
-    let measure_parameters = |parameters: &Parameters| {
-        let empty_layouts = parameters.layouts.iter().filter(|layout| layout.desks.is_empty());
-        codec::encode(parameters).len()
-            - empty_layouts.map(|layout| codec::encode(layout).len()).sum::<usize>()
+    let measure_layouts = |parameters: &Parameters, has_desks: bool| -> usize {
+        let layouts = parameters.layouts.iter().filter(|it| it.desks.is_empty() != has_desks);
+        layouts.map(|layout| codec::encode(layout).len()).sum()
     };
     let measure_member = |member| HANDOVER_BYTES_PER_MEMBER + 2 * codec::encode(member).len();
     let handover_size =
         HANDOVER_FIXED_BYTES + members.into_iter().map(measure_member).sum::<usize>();
-    let size = measure_parameters(parameters);
+    let size = codec::encode(parameters).len() - measure_layouts(parameters, false);
     let limit = MAX_CHANGE_SIZE.saturating_sub(handover_size);
-    if size > limit && current.is_none_or(|current| size > measure_parameters(current)) {
+    let adds_desks = |current| measure_layouts(parameters, true) > measure_layouts(current, true);
+    if size > limit && current.is_none_or(adds_desks) {
         return Err(Error::Invalid(format!(
             "the parameters have {size} bytes, and more than {limit} leave no room for a reshare; \
              list fewer desks"

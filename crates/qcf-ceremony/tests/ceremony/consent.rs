@@ -66,6 +66,25 @@ fn join_that_completes_last_leaves_the_only_consent() {
 }
 
 #[test]
+fn join_stores_its_consent_only_with_the_lock_of_the_key_directory() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
+    let server = &servers[0];
+    let mut result = ChangeFile::load(&server.get_path("change.toml")).unwrap();
+    assert!(server.keys.withdraw_consent(&result.get_proposal().compute_digest()).unwrap());
+    let has_consent = || server.list_key_files().iter().any(|path| path.ends_with("consent"));
+    thread::scope(|scope| {
+        let lock = fs::File::open(server.get_path("keys")).unwrap();
+        lock.lock().unwrap();
+        scope.spawn(|| drop(result.join(&network, &server.keys, server.get_options()).unwrap()));
+        thread::sleep(Duration::from_secs(2));
+        assert!(!has_consent());
+    });
+    assert!(has_consent());
+}
+
+#[test]
 fn member_that_missed_the_result_consents_only_by_joining_with_it() {
     let servers = create_servers(4);
     let network = run_founding(&servers);

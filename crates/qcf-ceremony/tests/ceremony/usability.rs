@@ -104,6 +104,9 @@ fn largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal(
     let network = run_concurrently(&servers, join).remove(0);
     assert_error(propose_parameters(&network, larger.parameters), "no room for a reshare");
     let mut parameters = founding.parameters.clone();
+    parameters.dkim_domains.extend((0..8).map(|index| format!("{index:040}.example")));
+    propose_parameters(&network, parameters).unwrap();
+    let mut parameters = founding.parameters.clone();
     let layout = Layout { first_period: 9, desks: [].into(), ..parameters.layouts[0].clone() };
     parameters.layouts.push(layout);
     propose_parameters(&network, parameters).unwrap();
