@@ -460,20 +460,50 @@ fn kept_reply_to_a_deleted_request_is_not_offered_for_sending() {
 
 #[test]
 fn outbox_lists_and_warns_under_the_write_lock_of_another_process() {
-    const LOCK_SCRIPT: &str = "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1]); \
-        connection.execute('BEGIN IMMEDIATE'); print(flush=True); sys.stdin.read()";
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
     source.run(&["send", REPORTER, "--note", "tip", "--no-wait"]).expect_json(4);
-    let mut command = Command::new("python3");
-    command.args(["-c", LOCK_SCRIPT]).arg(source.profile.join("profile.db"));
-    let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let mut holder = lock_profile(&source.profile, "IMMEDIATE");
     wait_until("the receipt is due", || {
         let output = source.build_command(&["outbox", "--json"]).run_text();
         assert_eq!(output.expect_json(0)["entries"][0]["note"], "tip");
         output.stderr.contains("holds its lock")
     });
-    // This closes its standard input first.
     holder.wait().unwrap();
+}
+
+/// Returns a process that holds a transaction of SQLite's `mode` until its standard input is closed,
+/// which [`Child::wait`] does.
+fn lock_profile(directory: &std::path::Path, mode: &str) -> Child {
+    const SCRIPT: &str = "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1], timeout=60); \
+        connection.execute('BEGIN ' + sys.argv[2]); print(flush=True); sys.stdin.read()";
+    let mut command = Command::new("python3");
+    command.args(["-c", SCRIPT]).arg(directory.join("profile.db")).arg(mode);
+    let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    holder
+}
+
+#[test]
+fn stopped_watch_does_not_take_a_locked_profile_for_a_blocked_output() {
+    let sleep_s = |duration_s| std::thread::sleep(std::time::Duration::from_secs(duration_s));
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let watch = reporter.build_command(&["watch", "--interval-s", "1", "--json"]);
+    let mut terminal = Terminal::spawn(watch, 80);
+    terminal.wait_for_text("Complete");
+    // Ctrl-S pauses the output, so the reports of polls are queued behind the request.
+    terminal.input.write_all(b"\x13").unwrap();
+    cluster.create_client("source").send(REPORTER, "queued tip");
+    wait_until("the inbox has the tip", || reporter.run(&["inbox"]).stdout.contains("queued tip"));
+    sleep_s(4);
+    let mut holder = lock_profile(&reporter.profile, "EXCLUSIVE");
+    terminal.input.write_all(b"\x11").unwrap();
+    sleep_s(1);
+    terminal.input.write_all(b"\x03").unwrap();
+    sleep_s(7);
+    holder.wait().unwrap();
+    let output = terminal.wait_for_text("exit code ");
+    assert!(output.contains("exit code 0."), "{output}");
 }

@@ -16,7 +16,10 @@ use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{Completeness, Digest, Freshness, Listing, Mailbox, Message, Profile, WatchEvent};
 use serde::Serialize;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::timeout,
+};
 
 use super::{
     completeness::{CompletenessJson, list_warnings},
@@ -61,6 +64,8 @@ struct WatchJson<'a> {
 struct Printer {
     format: Format,
     profile: Profile,
+    /// Held during a read of `profile`, and by the command once it has been stopped.
+    read_lock: Arc<Mutex<()>>,
     listing: Listing,
     /// The foreign registrations, as they were last read.
     notices: Vec<Message>,
@@ -86,9 +91,11 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let interval_s = arguments.interval_s;
     let (queue_event, mut events) = create_event_queue();
     let (end_sender, mut end_receiver) = oneshot::channel();
+    let read_lock = Arc::new(Mutex::new(()));
     let mut printer = Printer {
         format,
         profile: profile.clone(),
+        read_lock: read_lock.clone(),
         listing,
         notices,
         problems: BTreeMap::new(),
@@ -113,6 +120,8 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
             printed = &mut end_receiver => return Ok(printed?),
             () = termination => {}
         }
+        // A read may wait for another process's lock, which must not count as a blocked output.
+        let _guard = read_lock.lock().await;
         let printed = timeout(OUTPUT_TIMEOUT, end_receiver).await;
         Ok(printed.map_err(|_| anyhow!("the output is blocked"))??)
     })?;
@@ -206,7 +215,9 @@ impl Printer {
 
     fn print_completeness(&mut self, completeness: &Completeness) {
         // Another command may have listed a notice. The watch reports a profile that fails for good.
-        if let Ok(notices) = self.profile.list_foreign_registrations() {
+        if let Ok(_guard) = self.read_lock.try_lock()
+            && let Ok(notices) = self.profile.list_foreign_registrations()
+        {
             self.notices = notices;
         }
         let warnings = list_warnings(completeness, &self.notices);
