@@ -101,6 +101,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         };
         let mut replica =
             Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;
+        let is_disk_full = full_disk_error.is_some();
         match full_disk_error {
             Some(error) => replica.set_full_disk_error(error),
             // After the data directory has accepted the network, and before the first engine starts.
@@ -108,7 +109,12 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         }
         tokio::spawn(daemon::keep_blocking_thread());
         client_runtime.spawn(daemon::keep_blocking_thread());
-        client_runtime.spawn(transition_fetcher::run(known_network, replica.get_handle(), keys));
+        client_runtime.spawn(transition_fetcher::run(
+            known_network,
+            replica.get_handle(),
+            keys,
+            is_disk_full,
+        ));
         let clients = client_runtime.spawn(serve_clients(
             config,
             identity,

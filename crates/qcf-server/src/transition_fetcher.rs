@@ -20,10 +20,16 @@ const MIN_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Runs until the future is dropped. `network` is what the server knew at its start.
-pub async fn run(network: Network, replica: ReplicaHandle, keys: KeyDirectory) -> Infallible {
+/// Runs until the future is dropped. `network` is what the server knew at its start. With
+/// `is_disk_full` the process ends before [`MIN_INTERVAL`], so the first round starts at once.
+pub async fn run(
+    network: Network,
+    replica: ReplicaHandle,
+    keys: KeyDirectory,
+    is_disk_full: bool,
+) -> Infallible {
     let core = Core::with_standard_transport(network, None, None);
-    let mut interval = MIN_INTERVAL;
+    let mut interval = if is_disk_full { Duration::ZERO } else { MIN_INTERVAL };
     loop {
         let height = replica.get_status().height;
         sleep(interval).await;
@@ -41,7 +47,7 @@ pub async fn run(network: Network, replica: ReplicaHandle, keys: KeyDirectory) -
         }
         interval = match pass_transitions(&core, &replica).await {
             true => MIN_INTERVAL,
-            false => (2 * interval).min(MAX_INTERVAL),
+            false => (2 * interval).clamp(MIN_INTERVAL, MAX_INTERVAL),
         };
     }
 }

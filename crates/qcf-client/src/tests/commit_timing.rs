@@ -7,6 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use qcf_protocol::envelope::MixRequest;
 use tokio::{
     sync::oneshot,
     task::spawn_blocking,
@@ -341,5 +342,38 @@ async fn damaged_request_fails_no_write_that_does_not_read_it() {
     assert!(profile.get_proxy_address().unwrap().is_some());
     assert!(
         profile.get_snapshot().is_err_and(|it| matches!(it.kind, ProfileErrorKind::Damaged(_)))
+    );
+}
+
+/// Returns the time from a send's reservation to its upload, if its commit ends after `commit_duration`.
+async fn measure_upload_delay(commit_duration: Duration) -> Duration {
+    let simulation = Simulation::with_mixes(4, 4, 600);
+    let user = User::new(&simulation);
+    let find_call_time = |predicate: fn(&MixRequest) -> bool| {
+        simulation.lock().mixes.calls.iter().find(|call| predicate(&call.2)).map(|call| call.0)
+    };
+    let find_reservation_time = || find_call_time(|it| matches!(it, MixRequest::Reserve(_)));
+    let delay_commit = async {
+        while find_reservation_time().is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let _commit = start_commit(user.get_profile(), Committer::ThisProcess).await;
+        let end = Instant::now() + commit_duration;
+        assert!(wait_until(WAIT_TIMEOUT, || Instant::now() >= end).await);
+    };
+    let _ = tokio::join!(send_without_waiting(&user), delay_commit);
+    find_call_time(|it| matches!(it, MixRequest::Upload(_))).unwrap()
+        - find_reservation_time().unwrap()
+}
+
+/// See journal/bug-timing-1.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the upload shows the commit's duration")]
+async fn upload_starts_at_the_same_time_after_a_short_and_a_long_commit() {
+    let short_delay = measure_upload_delay(Duration::ZERO).await;
+    let long_delay = measure_upload_delay(Duration::from_millis(800)).await;
+    assert!(
+        long_delay < short_delay + Duration::from_millis(100),
+        "the upload shows the commit's duration: {short_delay:?} and {long_delay:?}"
     );
 }

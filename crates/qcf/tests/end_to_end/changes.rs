@@ -641,19 +641,44 @@ fn new_servers_vote_from_the_handover_while_another_server_is_paused() {
     assert_eq!(source.send(ADDRESS, "moved")["signers"].as_array().unwrap().len(), 5);
 }
 
+/// Stops servers 5 and 6 of 7, removes them and reshares again, so that no peer accepts them.
+fn remove_stopped_servers_and_reshare(cluster: &TestCluster) {
+    cluster.kill_servers(&[5, 6]);
+    for options in ["--remove 5 --remove 6", "--reshare"] {
+        let propose = format!("change propose --output proposal.toml {options}");
+        let proposal = run_in_cluster(cluster, &propose).expect_json(0);
+        approve_proposal(cluster, &proposal, &[0, 1, 2, 3, 4]);
+        join_reshare_concurrently(cluster, 0..5);
+        run_in_cluster(cluster, "change submit result-0.toml").expect_json(0);
+    }
+}
+
+/// Each start has a new copy of the keys on a tmpfs that is too small, in its own mount namespace.
+#[cfg(feature = "interop-tests")]
+#[test]
+fn server_with_a_full_key_disk_erases_its_share_after_two_reshares() {
+    let cluster = TestCluster::launch(7);
+    remove_stopped_servers_and_reshare(&cluster);
+    let script = r#"cd "$0" && mount -t tmpfs -o size=512k,mode=700 tmpfs "$0" &&
+        tar -c --exclude votes . | tar -x --no-same-owner -C "$0" && "$@" 2>&1; find "$0/" -type f"#;
+    let mut command = std::process::Command::new("unshare");
+    command.args(["-rm", "sh", "-c", script]);
+    command.arg(cluster.load_server_config(6).unwrap().key_directory);
+    command.args([env!("CARGO_BIN_EXE_qcf"), "server", "run", "--config"]);
+    command.arg(cluster.get_server(6).unwrap().get_config_file());
+    wait_until("a start has erased the share", || {
+        let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        assert!(output.contains("is full") && output.contains("/identity.key"), "{output}");
+        !output.contains("/roster.key")
+    });
+}
+
 #[test]
 fn servers_that_were_stopped_through_two_reshares_erase_their_shares() {
     let cluster = TestCluster::launch(7);
     let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
     let old_roster = &network.get_config().roster;
-    cluster.kill_servers(&[5, 6]);
-    for options in ["--remove 5 --remove 6", "--reshare"] {
-        let propose = format!("change propose --output proposal.toml {options}");
-        let proposal = run_in_cluster(&cluster, &propose).expect_json(0);
-        approve_proposal(&cluster, &proposal, &[0, 1, 2, 3, 4]);
-        join_reshare_concurrently(&cluster, 0..5);
-        run_in_cluster(&cluster, "change submit result-0.toml").expect_json(0);
-    }
+    remove_stopped_servers_and_reshare(&cluster);
     let restart_removed_server = |index| {
         assert!(open_keys(&cluster, index).load_roster_keys(old_roster).unwrap().is_some());
         cluster.start_server(index).unwrap();
