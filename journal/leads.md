@@ -82,6 +82,12 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | A slow reader with every note and `is_complete` false | No bug. 2 of 36 watches with syncs of 700 ms were killed with 1 and 135 untried records, which the inbox named. Each next fetch was complete. The original run was not traced |
 | A failed undo on a real full disk | No bug. A tmpfs was filled between the change and its undo, 90 times. The 40 failed undos were reported, the new key opened an intact profile, and the undo succeeded once there was space |
 | The page's wipe skips its second question at a read error; `AUTH LOGIN` with an unusual prompt | wipe-1; smtp-1 |
+| A registration whose twin finishes first; lying intakes' tokens; an upload's last attempt; a proxy that hangs after its first connection; "overloaded" without a quorum | upload-1 to upload-5 |
+| Text for `--draft --edit` of a deleted draft; a resend's second question; a profile that is opened during a wipe | stored-1 to stored-3 |
+| "Safe to send again" after an erased resend; a restore's secrets; a line break in the bindings' passphrase | stored-4 to stored-6 |
+| An mbox with two byte order marks; `ada@paper.com.Thanks` | paste-1; paste-2. `paper.com.Best` and `paper.deDanke` still get no hint |
+| A proof in UTF-16 is refused with a false cause | No bug. With a byte order mark or a named byte order it registers. The test's library had altered the body. Big-endian text that is labelled `utf-16` and has no mark is refused |
+| A third draw for a steering relay on a starved host | Only read. An operation returns to a relay if no other connects in 3 s and five round trips, as transport.md says. The test can fail if its process stalls for that long |
 
 ## Servers
 
@@ -117,6 +123,9 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | The alert rules' `for:` timers in a crash loop | journal-3 |
 | A repeated submit of a handover | No bug: six at once, and again with the departed or the new server stopped, with later network files and after later reshares, all reported epoch 1. A rival reshare was reported as superseded. Without a quorum and with the first network file it exits with 1, as documented |
 | With periods of 10 s, 81 receipts matched no log | A gap in the checker's samples. In a new run, samples every 5 s missed 528 of 3,090 receipts, and samples every 0.5 s found all on all four servers. The first history was not kept |
+| An ended epoch replaces `synced-sizes`; a follower's lost view; a share that cannot be erased; an oversized `network-id`; an export beside 0.2.0 | signer-1 to signer-5 |
+| `is_clock_wrong` lasts after all clocks step together | No bug. With 40 servers it lasted 3 to 5 s, while blocks continued. Only the status, the log and a handover's readiness depend on it |
+| A large change with 40 servers ends "unconfirmed" | Lack of CPU time. With enough cores 21 of 21 applied at the first submit. On 2 or 4 cores, 5 of 5 needed a second, also without desks: the timeouts double after 25 to 35 s |
 
 ## Mixes, relays and tools
 
@@ -143,27 +152,26 @@ Suspicions from model-run tests and readings. An id names the file `bug-ID.md` o
 | Sends that start just before a relay's overload take 70 s | No bug. The load generator waits for a receipt without a timeout, and its collection is refused while the overload lasts: a median of 41 s with an overload of 30 s. Three `qcf send` of that time ended `unknown` after 24 to 27 s |
 | Two uploading connections overload a link under 41 kbit/s | pacer-1 |
 | An exit with a stalled disk confirms an existing key | True by the code, for 10 s after a request has needed the disk. Senders who reserve meanwhile may end `unknown`, as docs/mixes.md says. Not run |
+| With 40 servers an exit at 256 kbit/s is wrongly `blocked` | hop-1, whose runs found hop-2. An entry's first batch on such a link can block it for 30 s, as mixes.md says |
+| A block is zeroed after one failed write and one failed read | hop-3 |
 
 ## Not tried
 
 All are from reading, or were seen once.
 
-- With 40 servers, `is_clock_wrong` lasts 11 to 12 s after all clocks step together.
 - One of 6,049 sends was refused as two relays and a mix failed at once, and one with a stalled mix and three impaired relays. The host's load was over 55.
-- Two mixes at 256 kbit/s under 5 sends a second gave 565 saved, 380 refused and 52 unknown sends, and lost no batch. With 40 servers an exit on such a link may be wrongly `blocked`.
+- Two mixes at 256 kbit/s under 5 sends a second gave 565 saved, 380 refused and 52 unknown sends, and lost no batch.
 - With relays at 1 Mbit/s under 50 sends and 50 fetches a second, 18 of 20 `qcf send` were refused while reads continued. M14 allows that.
 - The network stalled in one of 28 runs in which all old servers died just after a handover to a larger roster. That is beyond the old roster's fault limit.
-- `export-network` beside a 0.2.0 server once wrote the previous epoch.
-- `qcf server check` passes a share that the server could not erase, because of another owner or a read-only mount.
-- An upload's last attempt is never cancelled, so calls of different ages may still use three connections.
-- A lost view in a follower's journal may end the detection of a restore in the next run with keys.
-- A resend's second question does not check whether its entry was deleted. An mbox with two byte order marks gives no codes beyond 4 MiB. A `votes/network-id` of over 1 MiB stops every start.
-- Closing an unsynced vote file of the previous epoch may replace the current epoch's `synced-sizes`.
-- A proxy that hung after its first connection once gave an error that half blames the relay.
-- A registration whose twin finishes before they have shared the codes waits for codes until its timeout.
 - A proof of 200 kB with 40 servers at 32 kbit/s was not run to its end, nor one with 13 lying intakes.
-- Lying intakes' tokens offset honest refusals, so polls may stay paused for longer than pacer-3 says.
-- Without a quorum, 2 of 72 sends said that the relays were overloaded.
-- `ada@paper.com.Thanks` and `ada@paper。com。Thanks` get no hint. Text that is typed for `qcf send --draft ID --edit` is dropped if another process deletes that draft meanwhile.
 - Beside two watches on a disk with syncs of 800 ms, one command took 95 s.
-- At a host load of 250, `relay_gets_no_more_than_f_plus_1_draws_to_steer_an_operation` once saw a third draw. By the code, that follows if the honest relay takes over 3 s to connect.
+- With three mixes, one cut off and two relays impaired, 6 of 2,449 sends were refused at the faults' onset, on an overloaded host.
+- A server's resident memory grew by 2 to 4.6 MB over 8,500 blocks of sends and registrations. A power loss can leave `.qcf-*` files in the key directory.
+- In one of two runs with 16 servers on an overloaded host, reads stayed slow for 25 s after a partition of 4 s.
+- At 16 kbit/s, half the promised rate, a proof of 200 kB failed once with the fix of reload-2 and registered once without it.
+- A restore that never finishes keeps a closed request's secrets. Two resends that pass their last check within milliseconds both send.
+- A running `qcf watch` does not reload a replaced network file.
+- With overloaded relays, the health summary and a watch may still blame the device, and a `MixError::NoRelay` always advises checking the connection.
+- `ceremony join` refuses a founding that only 0.2.0 accepts. `relay --init` prints the key of a damaged file. A lost `network_file` is not restored from a damaged `keys/network.toml`.
+- `server run` and `qcf mix` rely on the service manager to disable core dumps.
+- 1 of 70 exports beside a slowed 0.2.0 server wrote the previous epoch after the fix of signer-5. That server was probably behind.
