@@ -1,9 +1,10 @@
 //! How much of each file of the vote journal was synced.
 //!
 //! A file that is missing or lacks its last write looks like one that a power loss interrupted, unless
-//! this record shows otherwise. It is written after each sync and never synced itself, so it may be out
-//! of date after a power loss, and never overstates. While views are finalized it fits one sector,
-//! which no power loss tears. Otherwise it grows by 16 bytes with each file, which takes 8 KiB.
+//! this record shows otherwise. It is written after each sync and synced only when it is created, so it
+//! may be out of date after a power loss, and never overstates.
+//! It grows by 16 bytes with each file, which takes 8 KiB. Up to 30 files it fits one sector, which
+//! no power loss tears. It exceeds that in an outage, and for some views after a start.
 //!
 //! So a crash or a full disk can leave it missing, empty, zeroed or, if it exceeds a sector, torn. That
 //! can happen on all servers at once, and such a record shows nothing. Any other damage that exceeds
@@ -27,6 +28,7 @@ use crate::vote_journal::{PAGE_SIZE, SECTOR_SIZE, parse_epoch};
 
 /// In the journal's directory, beside the partitions.
 pub(crate) const FILE_NAME: &str = "synced-sizes";
+const TEMPORARY_FILE_NAME: &str = ".synced-sizes.new";
 /// The checksum and the size of the content.
 const HEADER_SIZE: usize = 8;
 /// A media error that lasts longer counts as a bad sector.
@@ -92,10 +94,18 @@ impl SyncedSizes {
 
     pub(crate) fn save(&self, directory: &Path) -> io::Result<()> {
         let (content, path) = (encode(self), directory.join(FILE_NAME));
-        let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
         // A part of an unreadable page cannot be written.
         let mut pages = encode(&(Crc32::checksum(&content), &content));
         pages.resize(pages.len().next_multiple_of(PAGE_SIZE), 0);
+        let file = fs::File::options().write(true).create(true).truncate(false).open(&path)?;
+        if file.metadata()?.len() == 0 {
+            // After a power loss, a block that was never synced may hold a deleted file's data.
+            let temporary_path = directory.join(TEMPORARY_FILE_NAME);
+            let temporary_file = fs::File::create(&temporary_path)?;
+            temporary_file.write_all_at(&pages, 0)?;
+            temporary_file.sync_all()?;
+            return fs::rename(temporary_path, path);
+        }
         file.write_all_at(&pages, 0)?;
         if file.metadata()?.len() > pages.len() as u64 {
             file.set_len(pages.len() as u64)?;

@@ -340,6 +340,28 @@ fn record_after_a_power_loss_or_a_full_disk_marks_no_server() {
     assert!(run_engine(directory.path(), 2).is_ok());
 }
 
+/// A block that a write to the record's own name allocates may hold stale data after a power loss.
+#[test]
+fn first_content_of_the_record_replaces_an_empty_file_and_later_ones_overwrite_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, empty_link, record_link] =
+        ["synced-sizes", "empty", "record"].map(|name| directory.path().join(name));
+    fs::write(&path, "").unwrap();
+    fs::hard_link(&path, &empty_link).unwrap();
+    // A crash may leave the temporary file.
+    fs::write(directory.path().join(".synced-sizes.new"), [0xa5; 2 * PAGE_SIZE]).unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    assert!(fs::read(&empty_link).unwrap().is_empty(), "the first content was written in place");
+    let first_record = fs::read(&path).unwrap();
+    assert_eq!(first_record.len(), PAGE_SIZE);
+
+    fs::hard_link(&path, &record_link).unwrap();
+    let content = fs::read(get_journal_file(directory.path())).unwrap();
+    write_synced_files(directory.path(), 2..=2, &content);
+    assert!(fs::read(&record_link).unwrap() != first_record);
+    assert!(!is_marked_at_start(directory.path()));
+}
+
 /// The open part of recheck-5. A power loss in the first write of the first vote leaves the same files.
 #[test]
 #[should_panic(expected = "the server signed twice")]
