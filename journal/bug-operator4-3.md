@@ -41,7 +41,7 @@ Otherwise it logs a warning and runs, since a new relay must run before it is li
 
 **Cause.** Only the server ignored the damaged file ([review-6](bug-review-6.md)).
 
-**Fix.** Both go on without it, since the change file and the gateways have the same transitions. `server check` still fails, and says that a restart rewrites it.
+**Fix.** Both go on without it, since the change file and the gateways have the same transitions. An outdated change file lacks some: see [retool-4](bug-retool-4.md). `server check` still fails, and says that a restart rewrites it.
 
 **Cost.** With a stopped server and no gateway, the export has the epoch of `network_file`, and a warning.
 

@@ -7,6 +7,6 @@ Adding three servers stayed unconfirmed too, which the second fix of operator4-2
 
 **Fix.** Only added desks and a larger roster count. A layout stays for periods, and the next change can undo everything else.
 
-**Cost.** Other parameters can use up the room, and must then shrink before a reshare.
+**Cost.** Other parameters can use up the room, and must then shrink before a reshare. [third-1](bug-third-1.md) refuses that reshare at the proposal.
 
 **Test.** A case of `largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal`, seen to fail without the fix.

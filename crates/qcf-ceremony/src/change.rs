@@ -17,6 +17,7 @@ use crate::{
     Terms,
     descriptor::validate_members,
     driver::run_ceremony,
+    handover_size::check_handover_size,
     plan::Plan,
     usability::{
         check_config_size, check_envelope_room, check_handover_room, check_layouts_and_domains,
@@ -126,6 +127,7 @@ impl ChangeFile {
             // Only a roster that does not grow may keep parameters that exceed the limit.
             let is_larger = plan.members.len() > roster.members.len();
             check_handover_room(parameters, current.filter(|_| !is_larger), &plan.members)?;
+            check_handover_size(&self.proposal, roster, &plan.members)?;
             check_mix_keys(&parameters.mixes, &plan.members)?;
             let is_new = |member: &&Descriptor| roster.find_index(&member.identity_key).is_none();
             check_mix_keys(network.get_mixes(), plan.members.iter().filter(is_new))?;
@@ -191,6 +193,7 @@ impl ChangeFile {
             .try_for_each(|transition| trusted.add_transition(transition))?;
         let network = self.verify_proposal(&trusted)?;
         self.require_quorum(&network)?;
+        keys.check_no_later_consent(self.proposal.epoch)?;
         let plan = self.build_plan(&network).ok_or_else(|| {
             Error::Invalid("the proposal keeps the roster, so it needs no ceremony".into())
         })?;

@@ -311,6 +311,24 @@ impl KeyDirectory {
         lock.map_err(Error::wrap_io(&self.path))
     }
 
+    /// Fails if the operator consents to a reshare for an epoch after `epoch`. That proves that `epoch`
+    /// has started, even if the saved transitions are damaged.
+    pub(crate) fn check_no_later_consent(&self, epoch: u64) -> Result<(), Error> {
+        for (_, attempt) in self.list_attempts(|_| true)? {
+            if attempt.has_consent()?
+                && let Some(terms) = attempt.load_terms()?
+                && terms.epoch > epoch
+            {
+                return Err(Error::Invalid(format!(
+                    "the proposal starts epoch {epoch}, but this server consents to a reshare for \
+                     epoch {}, so the change file is outdated",
+                    terms.epoch
+                )));
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn withdraw_other_consents(&self, kept: &Attempt) -> Result<(), Error> {
         let attempts = self.list_attempts(|_| true)?;
         let mut others = attempts.iter().filter(|(_, attempt)| attempt != kept);

@@ -144,3 +144,19 @@ fn operators_refuse_a_past_or_distant_expiry_and_a_stalled_ceremony_ends_at_it()
     assert_error(join(), "the proposal expired");
     assert_error(file.approve(&network, &servers[3].operator), "the proposal expired");
 }
+
+/// See `journal/bug-signer-6.md`.
+#[test]
+#[should_panic(expected = "the share of the abandoned reshare is still on disk")]
+fn abandoned_reshare_with_damaged_terms_is_erased() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let roster = run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
+    let server = &servers[0];
+    let share = server.keys.load_roster_keys(&roster).unwrap().unwrap().share;
+    let terms_file = server.list_key_files().into_iter().find(|path| path.ends_with("terms"));
+    fs::write(terms_file.unwrap(), "damaged").unwrap();
+    let superseding = Config { epoch: 1, ..network.get_config().clone() };
+    server.keys.erase_abandoned_keys(&superseding, u64::MAX).unwrap();
+    assert!(!server.has_on_disk(&share), "the share of the abandoned reshare is still on disk");
+}

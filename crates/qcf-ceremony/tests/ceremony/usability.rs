@@ -5,7 +5,7 @@ use std::fs;
 use qcf_ceremony::*;
 use qcf_protocol::{
     Address, Config, Layout, MixDescriptor, Network, Nonce, Parameters, SlotSettings,
-    change::readiness::{MemberState, Readiness},
+    change::readiness::{MemberState, Readiness, ReadinessSubject},
     codec,
     constants::MAX_CHANGE_SIZE,
     testing::create_mixes,
@@ -124,6 +124,44 @@ fn largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal(
     change.readiness = (0..4).map(|index| (index, readiness)).collect();
     let size = codec::encode(&change).len();
     assert!((MAX_CHANGE_SIZE - 2048..=MAX_CHANGE_SIZE).contains(&size), "{size} bytes");
+}
+
+#[test]
+fn reshare_is_accepted_exactly_if_its_handover_fits() {
+    let servers = create_servers(4);
+    let mut genesis = run_founding(&servers).get_genesis().clone();
+    let mut parameters = genesis.config.parameters.clone();
+    let create_desk = |index| Address::parse(&format!("{index:060}@news.example")).unwrap();
+    let desk_count = (MAX_CHANGE_SIZE - 6000) / codec::encode(&create_desk(0)).len();
+    parameters.layouts[0].desks = (0..desk_count).map(create_desk).collect();
+    genesis.config = Config::create_genesis(parameters.clone(), genesis.config.roster);
+    let network = Network::new(genesis, Vec::new()).unwrap();
+    let descriptors = Vec::from_iter(servers.iter().map(|it| it.descriptor.descriptor.clone()));
+    // Each increment of `padding_size` adds one byte to one of the domains.
+    let propose_reshare = |padding_size: usize| {
+        let create_domain =
+            |index| format!("{index:02}{}.example", "a".repeat((padding_size + index) / 60));
+        let mut parameters = parameters.clone();
+        parameters.dkim_domains.extend((0..60).map(create_domain));
+        let expiry_ms = compute_expiry_ms(DEFAULT_PROPOSAL_LIFETIME);
+        ChangeFile::propose(&network, expiry_ms, parameters, Some(descriptors.clone()), Vec::new())
+    };
+    let padding_size = Vec::from_iter(1..3600).partition_point(|&it| propose_reshare(it).is_ok());
+    assert_error(propose_reshare(padding_size + 1), "the handover would have 196609 bytes");
+
+    let mut file = propose_reshare(padding_size).unwrap();
+    add_approvals(&mut file, &network, &servers);
+    let roster = run_reshare(&network, &file, &servers);
+    let file = ChangeFile::load(&servers[0].get_path("change.toml")).unwrap();
+    let mut change = file.build_change(&network).unwrap();
+    let subject = ReadinessSubject::new(change.proposal.compute_digest(), &roster);
+    let state = MemberState::Ready { time_ms: 0, run_nonce: Nonce([0; 32]) };
+    let sign_statement = |it: &Server| subject.sign(&it.keys.load_identity().unwrap(), state);
+    change.readiness = (0..).zip(servers.iter().map(sign_statement)).collect();
+    assert!(change.verify(&network).is_err());
+    remove_surplus_signatures(&mut change, &network.get_config().roster);
+    assert_eq!(codec::encode(&change).len(), MAX_CHANGE_SIZE);
+    change.verify(&network).unwrap();
 }
 
 #[test]

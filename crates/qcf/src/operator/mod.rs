@@ -5,6 +5,7 @@ mod readiness;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
+use qcf_ceremony::remove_surplus_signatures;
 use qcf_client::{
     core::{Core, FreshCheckpoint, TimeoutError, Timing},
     transport::{Pooling, RelayHealth, RelayState, RelayTransport},
@@ -136,7 +137,7 @@ async fn collect_readiness(
     let Some(handover) = &change.handover else { return Ok(None) };
     let (operation, digest) = (core.start_operation(), change.proposal.compute_digest());
     let current = core.get_network().get_config().roster.clone();
-    let mut collector = ReadinessCollector::new(digest, current, &handover.roster);
+    let mut collector = ReadinessCollector::new(digest, current.clone(), &handover.roster);
     loop {
         let (checkpoint, statements) =
             tokio::join!(operation.get_fresh_checkpoint(), operation.fetch_readiness(digest));
@@ -148,6 +149,7 @@ async fn collect_readiness(
         observe(&collector.to_string())?;
         if let Some(statements) = collector.get_complete_statements() {
             change.readiness = statements;
+            remove_surplus_signatures(change, &current);
             return Ok(None);
         }
         sleep(POLL_INTERVAL).await;

@@ -757,3 +757,24 @@ fn damaged_saved_changes_stop_no_export_or_reshare_and_the_check_names_the_remed
     assert!(checks.contains("rewrites it after its next start"), "{checks}");
     join_reshare_concurrently(&cluster, 0..4);
 }
+
+#[test]
+fn outdated_change_file_withdraws_no_consent_although_the_saved_changes_are_damaged() {
+    let cluster = TestCluster::launch(4);
+    let (root, config) = (cluster.get_layout().get_root(), "--config server-0/config.toml");
+    let propose = "change propose --reshare --output proposal.toml";
+    approve_proposal(&cluster, &run_in_cluster(&cluster, propose).expect_json(0), &[0, 1, 2]);
+    fs::rename(root.join("proposal.toml"), root.join("outdated.toml")).unwrap();
+    let server_config = cluster.load_server_config(0).unwrap();
+    let founded_network = fs::read(&server_config.network_file).unwrap();
+    cluster.change_parameters(|parameters| parameters.record_difficulty = 6).unwrap();
+    approve_proposal(&cluster, &run_in_cluster(&cluster, propose).expect_json(0), &[0, 1, 2]);
+    join_reshare_concurrently(&cluster, 0..4);
+    // A running server could rewrite the file.
+    cluster.kill_servers(&[0]);
+    fs::write(server_config.key_directory.join("network.toml"), "damaged").unwrap();
+    fs::write(&server_config.network_file, founded_network).unwrap();
+    run_in_cluster(&cluster, &format!("change join outdated.toml {config} --timeout-s 1"))
+        .expect_error(2, "consents to a reshare for epoch 2");
+    run_in_cluster(&cluster, &format!("change abandon proposal.toml {config}")).expect_json(0);
+}

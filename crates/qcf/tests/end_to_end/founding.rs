@@ -120,13 +120,16 @@ fn bad_input_is_named() {
 fn repeated_init_reports_a_new_operator_key() {
     let slot = ClusterSlot::acquire(4);
     let directory = initialize_operators(&slot).remove(0);
+    let init = "server init --config server.toml --name a --host b --operator-key operator.key";
     let is_key_reported_as_new = || {
-        let init = "server init --config server.toml --name a --host b --operator-key operator.key";
         let output = build_command(&directory, init).run_text();
         assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
         output.stdout.contains("operator.key is a new operator key")
     };
     assert!(!is_key_reported_as_new());
     fs::remove_file(directory.join("operator.key")).unwrap();
+    build_command(&directory, &format!("{init} --output server.toml"))
+        .run_json()
+        .expect_error(2, "server.toml exists and is not");
     assert!(is_key_reported_as_new());
 }

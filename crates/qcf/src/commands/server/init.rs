@@ -2,7 +2,7 @@
 
 use std::{
     net::{Ipv6Addr, SocketAddr},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use clap::Args;
@@ -54,14 +54,19 @@ pub fn run(arguments: Arguments) -> CommandResult {
         gateway: choose_address(arguments.gateway_address, config.gateway_listen),
         ceremony: choose_address(arguments.ceremony_address, config.ceremony_listen),
     };
+    let check_output = || {
+        let is_descriptor = |path: &Path| SignedDescriptor::load(path).is_ok();
+        check_output_file(&arguments.output, "descriptor", is_descriptor).or_bad_input()
+    };
+    // A refusal after the creation of the operator key would hide that the key is new.
+    check_output()?;
     let identity = KeyDirectory::create(&config.key_directory)?.load_identity()?;
     let is_operator_key_new = !arguments.operator_key.exists();
     let operator = OperatorKey::load_or_create(&arguments.operator_key).or_bad_input()?;
     let signed = SignedDescriptor::sign(arguments.name.trim(), addresses, &identity, &operator)
         .or_bad_input()?;
-    // This follows the creation of the keys, since `output` may name one of them.
-    check_output_file(&arguments.output, "descriptor", |path| SignedDescriptor::load(path).is_ok())
-        .or_bad_input()?;
+    // `output` may name one of the keys that were just created.
+    check_output()?;
     signed.save(&arguments.output)?;
     let mut text = format!(
         "Identity key: {}\nPublish {}, and move {} off this server.",
