@@ -13,7 +13,7 @@
 | Missing | A first start, an upgrade, a power loss | Shows nothing |
 | Empty, or a first sector of zeros | A kill, a full disk, a power loss | Shows nothing |
 | Wrong checksum, and a consistent header of a record of over one sector | A power loss or a full disk after 30 unpruned views | Shows nothing |
-| One flipped bit in the first sector | A disk | Corrected |
+| One flipped bit in the first page | A disk | Corrected |
 | A read error of under 10 s | A disk | Read again |
 | Other damage, or a longer media error | A disk | The server writes the restore mark, and then removes the record |
 | Another read error of over 10 s | Permissions, limits | The server exits with the cause |

@@ -64,7 +64,7 @@ impl SyncedSizes {
         }
     }
 
-    fn try_load(directory: &Path) -> io::Result<Self> {
+    pub(crate) fn try_load(directory: &Path) -> io::Result<Self> {
         match fs::read(directory.join(FILE_NAME)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
             result => Self::decode_file(result?)
@@ -72,7 +72,7 @@ impl SyncedSizes {
         }
     }
 
-    /// Corrects one flipped bit in the first sector. Returns `None` for damage that no crash explains.
+    /// Corrects one flipped bit in the first page. Returns `None` for damage that no crash explains.
     fn decode_file(mut bytes: Vec<u8>) -> Option<Self> {
         // Zeros are the size and the checksum of an empty content.
         let decode = |bytes: &[u8]| {
@@ -82,7 +82,7 @@ impl SyncedSizes {
                 .then(|| borsh::from_slice(content).unwrap_or_default())
         };
         let record = decode(&bytes).or_else(|| {
-            (0..8 * bytes.len().min(SECTOR_SIZE)).find_map(|bit| {
+            (0..8 * bytes.len().min(PAGE_SIZE)).find_map(|bit| {
                 bytes[bit / 8] ^= 1 << (bit % 8);
                 let record = decode(&bytes);
                 bytes[bit / 8] ^= 1 << (bit % 8);

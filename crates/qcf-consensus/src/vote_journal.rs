@@ -94,6 +94,19 @@ pub fn find_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
     Ok(merge_damage(find_missing_writes(directory, &SyncedSizes::load(directory))?, damaged))
 }
 
+/// Fails if the record of synced sizes is damaged or unreadable. It may run beside the server, so a
+/// read can overlap a write and fail once.
+pub fn check_record(directory: &Path) -> Result<(), JournalError> {
+    let record = SyncedSizes::try_load(directory);
+    record.map(drop).map_err(to_io_error(&directory.join(synced_sizes::FILE_NAME)))
+}
+
+/// Returns whether the server writes the entry at `path`, which is in a journal or in a partition.
+pub fn is_journal_entry(path: &Path) -> bool {
+    parse_epoch(path).or(parse_view(path)).is_some()
+        || [synced_sizes::FILE_NAME, LOCK_NAME].iter().any(|name| path.ends_with(name))
+}
+
 /// Repairs the damaged files in `directory`, and returns them. No engine may be using it.
 pub fn repair_damage(directory: &Path) -> Result<Vec<Damage>, JournalError> {
     let damaged = inspect_files(directory)?;

@@ -362,6 +362,33 @@ fn first_content_of_the_record_replaces_an_empty_file_and_later_ones_overwrite_i
     assert!(!is_marked_at_start(directory.path()));
 }
 
+#[test]
+fn flipped_bit_in_the_second_sector_of_the_record_hides_no_loss() {
+    check_damaged_large_record_hides_no_loss(0b1);
+}
+
+/// The open part of resize-4. One checksum cannot tell this damage from a torn write.
+#[test]
+#[should_panic(expected = "the damaged record hid the lost write")]
+fn two_flipped_bits_in_a_record_of_over_one_sector_hide_no_loss() {
+    check_damaged_large_record_hides_no_loss(0b11);
+}
+
+/// Flips the bits of `bit_mask` at offset 512 of a record of 40 views, whose last has lost its writes.
+fn check_damaged_large_record_hides_no_loss(bit_mask: u8) {
+    let directory = tempfile::tempdir().unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    let path = get_journal_file(directory.path());
+    write_synced_files(directory.path(), 2..=40, &fs::read(&path).unwrap());
+    damage_file(&path.with_file_name(format!("{:016x}", 40)), |it| it[PAGE_SIZE..].fill(0));
+    assert_eq!(find_damage(directory.path()).unwrap().len(), 1);
+    damage_file(&directory.path().join("synced-sizes"), |content| content[512] ^= bit_mask);
+    assert!(
+        is_marked_at_start(directory.path()) || find_damage(directory.path()).unwrap().len() == 1,
+        "the damaged record hid the lost write"
+    );
+}
+
 /// The open part of recheck-5. A power loss in the first write of the first vote leaves the same files.
 #[test]
 #[should_panic(expected = "the server signed twice")]

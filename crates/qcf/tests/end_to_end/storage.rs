@@ -12,7 +12,10 @@ use qcf::{
 };
 use serde_json::Value;
 
-use crate::harness::{QcfCommand, TestCluster, wait_until};
+use crate::{
+    founding::build_command,
+    harness::{QcfCommand, TestCluster, wait_until},
+};
 
 const ADDRESS: &str = "ada@example.org";
 
@@ -134,6 +137,46 @@ fn a_server_with_damaged_synced_sizes_votes_only_after_a_block_of_the_others() {
     cluster.kill_servers(&[2, 3]);
     fs::write(path, [0xa5; 4096]).unwrap();
     check_server_waits_for_a_block(&cluster);
+}
+
+#[test]
+fn check_fails_for_a_damaged_record_and_only_for_inaccessible_entries_of_the_server() {
+    let cluster = TestCluster::launch(4);
+    let config = cluster.load_server_config(3).unwrap();
+    let (data, votes) = (config.data_directory, config.key_directory.join("votes"));
+    cluster.kill_servers(&[3]);
+    // A symbolic link to itself is inaccessible even to root.
+    let create_link = |path: PathBuf| std::os::unix::fs::symlink(&path, &path).unwrap();
+    let expect_checks = |expected: [(&str, Option<&str>); 2]| {
+        let output = build_command(
+            cluster.get_layout().get_root(),
+            "server check --config server-3/config.toml",
+        )
+        .run_json();
+        let report = output.expect_json(1);
+        for (name, expected_error) in expected {
+            let checks = report["checks"].as_array().unwrap();
+            let check = checks.iter().find(|check| check["name"] == name).unwrap();
+            assert_eq!(check["result"] == "failed", expected_error.is_some(), "{check}");
+            assert!(check.to_string().contains(expected_error.unwrap_or_default()), "{check}");
+        }
+    };
+    for name in ["mailboxes/lost+found", "index/lost+found", "mailboxes/snapshot.bak"] {
+        create_link(data.join(name));
+    }
+    fs::write(votes.join("synced-sizes"), [0xa5; 4096]).unwrap();
+    expect_checks([("disk", None), ("vote_journal", Some("marks itself as restored"))]);
+
+    fs::remove_file(votes.join("synced-sizes")).unwrap();
+    create_link(data.join("damaged"));
+    expect_checks([("disk", Some("damaged; check its owner")), ("vote_journal", None)]);
+
+    create_link(data.join("blocks/segment-0000000099"));
+    create_link(votes.join("v1-epoch-9"));
+    expect_checks([
+        ("disk", Some("segment-0000000099; check its owner")),
+        ("vote_journal", Some("v1-epoch-9; check its owner")),
+    ]);
 }
 
 /// Starts the stopped servers 3 and 2. Server 3 must not complete the quorum before 2 has returned.

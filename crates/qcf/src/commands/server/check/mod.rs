@@ -12,7 +12,7 @@ use clap::Args;
 use indicatif::DecimalBytes;
 use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
 use qcf_client::Core;
-use qcf_consensus::vote_journal::find_damage;
+use qcf_consensus::vote_journal::{check_record, find_damage, is_journal_entry};
 use qcf_protocol::Network;
 use qcf_server::{
     config::ServerConfig,
@@ -38,12 +38,19 @@ use crate::{
 /// The retries of a failed check of the keys last 3 s, far longer than the syncs of an erasure.
 const KEY_RETRY_COUNT: usize = 12;
 const KEY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A running server may have been writing the record of synced sizes during the first read.
+const RECORD_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A third of the lead at which other servers stop voting for this server's blocks.
 const MAX_CLOCK_SKEW_MS: u64 = qcf_protocol::constants::MAX_CLOCK_LEAD_MS / 3;
 /// Each block carries one leader's clock, so the check takes the median of several.
 const CLOCK_SAMPLE_COUNT: usize = 5;
 /// What the server opens in its data directory, which may hold other files too.
 const DATA_ENTRY_NAMES: [&str; 3] = ["mailboxes", "blocks", "index"];
+/// The files in those directories, without their trailing numbers.
+const DATA_FILE_PREFIXES: [&str; 6] =
+    ["snapshot", "snapshot-copy", "scrub", "period-", "deleted-before-", "segment-"];
+/// The directory of replaced mailbox logs, which the server removes with all its content.
+const QUARANTINE_NAME: &str = "damaged";
 const LOW_DISK_BYTES: u64 = 1 << 30;
 const LOW_KEY_DISK_BYTES: u64 = 8 << 20;
 /// The permission bits that a key, a password and a configuration must not have.
@@ -208,23 +215,32 @@ fn check_disk(data_directory: &Path) -> CheckResult {
     ensure!(existing.is_dir(), "{} is not a directory", existing.display());
     rustix::fs::access(existing, rustix::fs::Access::WRITE_OK).with_context(describe)?;
     for name in DATA_ENTRY_NAMES {
-        check_write_access(&data_directory.join(name))?;
+        check_write_access(&data_directory.join(name), is_data_file)?;
     }
+    check_write_access(&data_directory.join(QUARANTINE_NAME), Path::is_dir)?;
     let statistics = rustix::fs::statvfs(existing).with_context(describe)?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     let status = if free_bytes < LOW_DISK_BYTES { CheckStatus::Warning } else { CheckStatus::Ok };
     Ok((status, format!("{} are free for data_directory", DecimalBytes(free_bytes))))
 }
 
-/// Checks `path` and everything under it. The server may remove any entry meanwhile.
-fn check_write_access(path: &Path) -> Result<()> {
+fn is_data_file(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    DATA_FILE_PREFIXES.contains(&name.trim_end_matches(|it: char| it.is_ascii_digit()))
+}
+
+/// Checks `path`, and recursively each entry that `filter` accepts. The server may remove any meanwhile.
+fn check_write_access(path: &Path, filter: fn(&Path) -> bool) -> Result<()> {
     use rustix::fs::{Access, access};
 
     let entries = access(path, Access::READ_OK | Access::WRITE_OK)
         .map_err(std::io::Error::from)
         .and_then(|()| fs::read_dir(path)?.collect::<Result<Vec<_>, _>>());
     match entries {
-        Ok(entries) => entries.iter().try_for_each(|entry| check_write_access(&entry.path())),
+        Ok(entries) => {
+            let mut paths = entries.iter().map(fs::DirEntry::path).filter(|path| filter(path));
+            paths.try_for_each(|path| check_write_access(&path, filter))
+        }
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             Ok(())
         }
@@ -255,7 +271,17 @@ fn check_key_disk(key_directory: &Path) -> CheckResult {
 }
 
 fn check_vote_journal(key_directory: &Path) -> CheckResult {
-    let damaged = find_damage(&KeyDirectory::open(key_directory)?.get_vote_directory())?;
+    let directory = KeyDirectory::open(key_directory)?.get_vote_directory();
+    check_write_access(&directory, is_journal_entry)?;
+    let retry_check = |_| {
+        std::thread::sleep(RECORD_RETRY_INTERVAL);
+        check_record(&directory)
+    };
+    check_record(&directory).or_else(retry_check).context(
+        "check the disk; at its next start the server marks itself as restored, and then votes only \
+         after a new block of the others",
+    )?;
+    let damaged = find_damage(&directory)?;
     let Some(damage) = damaged.iter().min_by_key(|damage| damage.is_correctable) else {
         return Ok((CheckStatus::Ok, "no file is damaged".into()));
     };
