@@ -10,6 +10,7 @@
 
 **Set aside.** Ending with no wait: a signal during an ordinary commit would lose the typed note.
 
-**Cost.** A signal loses a new note if the profile stays busy for 3 s; before, a lock had to last 40 s. `draft_id` is null in that result.
+**Cost.** A signal loses a new note if the profile stays busy for 3 s; before, a lock had to last 40 s. `draft_id` is null in that result. This is open, since a refused send should leave a draft.
 
 **Test.** `tests::mixes::stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft` in `qcf-client`.
+`stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s` is expected to fail, for the cost.

@@ -17,7 +17,7 @@ use super::{
     attempt::AttemptStatus,
     state::{State, wait_until},
 };
-use crate::{Profile, ProfileError};
+use crate::{Profile, ProfileError, ProfileErrorKind};
 
 /// How often a call looks for codes that another has stored.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,9 +44,12 @@ pub(super) async fn synchronize_attempt(
         } else if state.borrow().is_finished {
             return Ok(true);
         } else {
-            // Nothing depends on a poll, and the next write reports a failing profile.
-            let Ok(stored) = Attempt::load(profile).await else { continue };
-            stored
+            match Attempt::load(profile).await {
+                Ok(stored) => stored,
+                Err(error) if matches!(error.kind, ProfileErrorKind::Removed) => return Err(error),
+                // Nothing depends on a poll, and the next write reports a failing profile.
+                Err(_) => continue,
+            }
         };
         let Some(stored) = stored.filter(|it| it.claim == base.claim) else { return Ok(false) };
         let new_codes = &list_codes(&stored) - &list_codes(&base);

@@ -49,6 +49,15 @@ impl crate::Profile {
             _ => 0,
         }))
     }
+
+    /// Returns whether `draft` answers a notice, or needs a message or a request that the profile lacks.
+    pub fn is_unanswerable_reply(&self, draft: &Draft) -> Result<bool, crate::ProfileError> {
+        use InputError::{NotARequest, RequestDeleted, UnknownId};
+        // The error of an oversized note would hide that of the recipient.
+        let empty_draft = Draft::new(draft.recipient.clone(), "");
+        let result = self.read(|transaction| transaction.check_draft(&empty_draft))?;
+        Ok(matches!(result, Err(NotARequest | RequestDeleted | UnknownId)))
+    }
 }
 
 impl Transaction<'_> {

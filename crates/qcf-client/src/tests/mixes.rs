@@ -225,6 +225,31 @@ async fn stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft() {
     assert_eq!((status, count_saved_records(&simulation)), (Some(DraftStatus::Unsent(draft)), 0));
 }
 
+/// journal/bug-binding-5.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the stopped send left no draft")]
+async fn stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s() {
+    let simulation = Simulation::new(4);
+    let (user, draft, options) =
+        (User::new(&simulation), create_draft("note"), SendOptions::default());
+    let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
+    std::thread::spawn(move || {
+        other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
+    });
+    lock_sender.send(()).unwrap();
+    let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
+    assert!(futures::poll!(&mut send).is_pending());
+    advance(Duration::from_secs(4)).await;
+    // The send sees its timeout before the lock is released.
+    let early_result = futures::poll!(&mut send);
+    drop(lock_sender);
+    let result = match early_result {
+        std::task::Poll::Ready(result) => result,
+        std::task::Poll::Pending => send.await,
+    };
+    assert!(result.unwrap().is_draft_stored, "the stopped send left no draft");
+}
+
 #[tokio::test(start_paused = true)]
 async fn stopped_send_under_a_lock_does_not_call_a_sent_draft_refused() {
     let simulation = Simulation::new(4);
@@ -538,4 +563,21 @@ async fn syncs_leave_an_overdue_receipt_to_the_outbox_after_three_requests() {
     assert_eq!(take_mix_requests(&simulation).len(), 3);
     simulation.set_mix_behavior(MixBehavior::Honest);
     assert!(matches!(resolve_status(&user).await, SendStatus::Saved(_)));
+}
+
+/// journal/bug-third-5.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the failed upload was not returned")]
+async fn collection_returns_the_failure_of_a_repeated_upload() {
+    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
+    let (user, draft, options) =
+        (User::new(&simulation), create_draft("note"), SendOptions::default());
+    simulation.set_mix_behavior(MixBehavior::StallUpload);
+    let _ = user.send_with_options(&draft, &options, sleep(Duration::from_secs(5))).await.unwrap();
+    take_mix_requests(&simulation);
+    let cause = user.collect_receipts().await.unwrap();
+    assert!(take_mix_requests(&simulation).iter().any(|it| matches!(it, MixRequest::Upload(_))));
+    let status = user.get_profile().list_outbox().unwrap().remove(0).status;
+    assert!(matches!(status, SendStatus::Uploading(..)), "{status:?}");
+    assert!(cause.is_some(), "the failed upload was not returned");
 }

@@ -202,6 +202,31 @@ async fn dial_that_the_proxy_closes_beside_a_stalled_one_is_repeated() {
     result.expect("the stalled circuit is not replaced");
 }
 
+/// journal/bug-retool-1.md
+#[tokio::test]
+#[should_panic(expected = "the ungreeted dial is not repeated")]
+async fn ungreeted_dial_that_outlasts_a_stalled_one_is_repeated() {
+    let cluster = Cluster::start(1);
+    let (mut proxy, (sender, _reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
+    let relays = vec![cluster.relays[0].get_address()];
+    proxy.start(|listener| async move {
+        let (socket, _) = listener.accept().await?;
+        let (session, _) = Socks5ServerProtocol::accept_password_auth(socket, |_, _| true).await?;
+        let (session, ..) = session.read_command().await?;
+        let stalled_stream = session.reply_success(relays[0]).await?;
+        let _ungreeted = listener.accept().await?;
+        // The first dial fails before the second, whatever the order of their timers.
+        drop(stalled_stream);
+        serve_socks5(listener, relays, sender).await
+    });
+    let transport =
+        RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
+    if let Err(error) = transport.connect(&cluster.create_context()).await {
+        assert!(matches!(error.kind, ErrorKind::ProxyUnavailable(_)), "{error}");
+        panic!("the ungreeted dial is not repeated: {error}");
+    }
+}
+
 /// The repeats must end, and must not blame a proxy that was only busy.
 #[tokio::test]
 async fn relays_that_a_busy_proxy_closed_are_each_dialed_again_before_the_call_fails() {

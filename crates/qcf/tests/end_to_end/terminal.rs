@@ -459,6 +459,28 @@ fn kept_reply_to_a_deleted_request_is_not_offered_for_sending() {
 }
 
 #[test]
+fn kept_reply_to_a_notice_and_follow_up_to_a_deleted_request_are_not_offered_for_sending() {
+    let cluster = TestCluster::launch(4);
+    let [reporter, source] = ["reporter", "source"].map(|name| cluster.create_client(name));
+    reporter.register(REPORTER);
+    cluster.create_client("other").register(REPORTER);
+    let sent = source.send(REPORTER, "tip");
+    let request_id = sent["id"].as_str().unwrap();
+    let fetch = reporter.run(&["fetch"]).expect_json(0);
+    let notice = fetch["messages"].as_array().unwrap().iter().find(|it| it["kind"] == "notice");
+    let notice_id = notice.unwrap()["id"].as_str().unwrap();
+    reporter.run(&["reply", request_id, "--note", "hello"]).expect_json(0);
+    let fetch = source.run(&["fetch"]).expect_json(0);
+    let reply_id = fetch["messages"][0]["id"].as_str().unwrap();
+    source.run(&["delete", request_id]).expect_json(0);
+    for (client, id) in [(source, reply_id), (reporter, notice_id)] {
+        client.run(&["reply", id, "--note", "more"]).expect_error(2, "which cannot be sent");
+        let output = Terminal::spawn(client.build_command(&["outbox"]), 200).expect_exit(0);
+        assert!(output.contains("cannot be sent") && !output.contains("sends it"), "{output}");
+    }
+}
+
+#[test]
 fn outbox_lists_and_warns_under_the_write_lock_of_another_process() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
@@ -506,4 +528,29 @@ fn stopped_watch_does_not_take_a_locked_profile_for_a_blocked_output() {
     holder.wait().unwrap();
     let output = terminal.wait_for_text("exit code ");
     assert!(output.contains("exit code 0."), "{output}");
+}
+
+/// journal/bug-third-4.md
+#[test]
+#[should_panic(expected = "the lock counts as a blocked output")]
+fn stopped_text_watch_does_not_take_a_locked_profile_for_a_blocked_output() {
+    let sleep_s = |duration_s| std::thread::sleep(std::time::Duration::from_secs(duration_s));
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let mut terminal = Terminal::spawn(reporter.build_command(&["watch", "--interval-s", "1"]), 80);
+    terminal.wait_for_text("Complete");
+    // Ctrl-S pauses the output, so the request is printed under the lock.
+    terminal.input.write_all(b"\x13").unwrap();
+    cluster.create_client("source").send(REPORTER, "queued tip");
+    wait_until("the inbox has the tip", || reporter.run(&["inbox"]).stdout.contains("queued tip"));
+    sleep_s(4);
+    let mut holder = lock_profile(&reporter.profile, "IMMEDIATE");
+    terminal.input.write_all(b"\x11").unwrap();
+    terminal.wait_for_text("queued tip");
+    terminal.input.write_all(b"\x03").unwrap();
+    sleep_s(10);
+    holder.wait().unwrap();
+    let output = terminal.wait_for_text("exit code ");
+    assert!(!output.contains("is blocked"), "the lock counts as a blocked output: {output}");
 }

@@ -66,7 +66,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let drafts = client.get_profile().list_drafts_with_sending_flag().map_err(convert_error)?;
     let render_with_copy = |(draft, is_sending): &(Draft, bool)| {
         let has_saved_copy = client.get_profile().has_saved_copy(draft).map_err(convert_error)?;
-        Ok(render_draft(draft, *is_sending, has_saved_copy))
+        let is_unanswerable =
+            client.get_profile().is_unanswerable_reply(draft).map_err(convert_error)?;
+        Ok(render_draft(draft, *is_sending, has_saved_copy, is_unanswerable))
     };
     let (drafts_json, draft_lines): (Vec<_>, String) =
         drafts.iter().map(render_with_copy).collect::<Result<_, CommandError>>()?;
@@ -129,7 +131,12 @@ fn load_details(profile: &Profile, entry: &OutboxEntry) -> Result<EntryDetails, 
     Ok(EntryDetails { draft, backup_status, explanation: Some(explanation), search_result: None })
 }
 
-fn render_draft(draft: &Draft, is_sending: bool, has_saved_copy: bool) -> (Value, String) {
+fn render_draft(
+    draft: &Draft,
+    is_sending: bool,
+    has_saved_copy: bool,
+    is_unanswerable: bool,
+) -> (Value, String) {
     let (title, address, request_id) = match &draft.recipient {
         Recipient::Address { address, is_named } => {
             let kind = if *is_named { "draft of a named request" } else { "draft" };
@@ -144,6 +151,9 @@ fn render_draft(draft: &Draft, is_sending: bool, has_saved_copy: bool) -> (Value
         true => format!("being sent (`qcf delete {short_id}` cancels it)"),
         false if has_saved_copy => {
             format!("not sent (`qcf delete {short_id}` erases it)\n  {SAVED_COPY_TEXT}")
+        }
+        false if is_unanswerable => {
+            format!("not sent, and cannot be sent (`qcf delete {short_id}` erases it)")
         }
         false => {
             format!("not sent (`qcf send --draft {short_id}{}` sends it)", get_named_option(draft))

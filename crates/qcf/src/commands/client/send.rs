@@ -318,12 +318,10 @@ fn keep_draft_after(error: CommandError, profile: &Profile, edit: &DraftEdit) ->
     }
     let Ok(Some(id)) = keep_draft(profile, edit) else { return error };
     let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(&edit.draft));
-    if let Recipient::SenderOf { request_id } = &edit.draft.recipient
-        && matches!(profile.get_message(request_id), Ok(None))
-    {
+    if matches!(profile.is_unanswerable_reply(&edit.draft), Ok(true)) {
         let cause = anyhow!(
-            "{cause:#}\nThe note is kept as a draft, which cannot be sent: the inbox lacks the message \
-             that it answers. `qcf outbox` shows it, and `qcf delete {id}` erases it."
+            "{cause:#}\nThe note is kept as a draft, which cannot be sent: it answers a notice, or a \
+             message or request that the profile lacks. `qcf outbox` shows it, and `qcf delete {id}` erases it."
         );
         return CommandError { cause, ..error };
     }

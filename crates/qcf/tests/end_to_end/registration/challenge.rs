@@ -136,3 +136,19 @@ fn command_advises_no_repeat_after_another_has_finished_its_registration() {
     command.run_json().expect_json(0);
     waiting_call.join().unwrap().expect_error(1, "another run would start a new registration");
 }
+
+#[test]
+fn command_that_waits_for_codes_reports_a_wipe() {
+    let cluster = TestCluster::launch(4);
+    let owner = cluster.create_client("owner");
+    let empty_root = tempfile::tempdir().unwrap();
+    let command = owner.build_command(&["register", REPORTER, "--timeout-s", "40"]);
+    let command = command.with_option("--maildir-root", empty_root.path());
+    let waiting_call = std::thread::spawn(|| command.run_json());
+    wait_for_mails(&cluster, REPORTER, 4);
+    // The save that follows the challenges would report the wipe too.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    qcf_client::Profile::wipe(&owner.profile).unwrap();
+    waiting_call.join().unwrap().expect_error(1, "has been wiped");
+    assert!(!owner.profile.exists());
+}
