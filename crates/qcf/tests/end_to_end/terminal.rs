@@ -418,6 +418,29 @@ fn wipe_during_the_wait_for_the_passphrase_file_leaves_no_profile() {
 }
 
 #[test]
+fn wipe_during_the_prompt_for_the_address_ends_a_send_or_a_restore() {
+    let cluster = TestCluster::launch(4);
+    let earlier = cluster.create_client("earlier");
+    let sent = earlier.run(&["send", REPORTER, "--note", "tip", "--temporary"]).expect_json(0);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, sent["codename"].as_str().unwrap()).unwrap();
+    let source = cluster.create_client("source");
+    let restore = ["restore", "--codename-file", file.path().to_str().unwrap()];
+    for arguments in [["send", "--note", "tip"], restore] {
+        for options in [&["--temporary"][..], &[]] {
+            qcf_client::Profile::open(&source.profile, None).unwrap();
+            let command = source.build_command(&[&arguments[..], options].concat());
+            let mut terminal = Terminal::spawn(command, 200);
+            terminal.wait_for_text("email address");
+            qcf_client::Profile::wipe(&source.profile).unwrap();
+            writeln!(terminal.input, "{REPORTER}").unwrap();
+            let output = terminal.expect_exit(1);
+            assert!(output.contains("has been wiped") && !source.profile.exists(), "{output}");
+        }
+    }
+}
+
+#[test]
 fn resend_that_asks_does_not_repeat_what_another_has_sent_meanwhile() {
     let denying = DenyingCluster::launch();
     let source = denying.cluster.create_client("source");

@@ -98,9 +98,11 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
 }
 
 pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
-    let address = read_address(arguments.address.as_deref())?;
-    let codename = Codename::parse(&read_codename(arguments.codename_file.as_deref())?);
-    let codename = codename.or_bad_input()?;
+    let (address, codename) = arguments.client.profile.read_input(|| {
+        let address = read_address(arguments.address.as_deref())?;
+        let codename = Codename::parse(&read_codename(arguments.codename_file.as_deref())?);
+        Ok((address, codename.or_bad_input()?))
+    })?;
     let client = arguments.client.open_client_in(arguments.temporary)?.without_message_reports();
     let (report, is_fresh) = block_on(async {
         let progress = Progress::start("looking for the requests and their replies");

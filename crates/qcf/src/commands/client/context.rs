@@ -148,6 +148,26 @@ impl ProfileArguments {
         Ok(profile)
     }
 
+    /// Calls `read`, which may wait for input before the profile is opened. Fails if the profile is
+    /// wiped meanwhile, since the command would then connect without that profile's proxy.
+    pub fn read_input<T>(
+        &self,
+        read: impl FnOnce() -> Result<T, CommandError>,
+    ) -> Result<T, CommandError> {
+        let existing_directory = self.profile.as_ref().filter(|path| Profile::exists(path));
+        let input = read()?;
+        match existing_directory.filter(|path| !Profile::exists(path)) {
+            Some(directory) => Err(CommandError::new(
+                Exit::Failed,
+                anyhow!(
+                    "profile {}: it has been wiped or moved since the command started, so nothing was sent",
+                    directory.display()
+                ),
+            )),
+            None => Ok(input),
+        }
+    }
+
     /// Call it before listing a profile: a mistyped directory would look like an empty one.
     pub fn warn_if_new(&self) {
         if let Some(directory) = self.profile.as_ref().filter(|path| !Profile::exists(path)) {

@@ -193,7 +193,8 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             Ok(DraftEdit { base, resent_id: unknown_id, known_ids, ..draft.into() })
         });
     }
-    let text = read_address_text(arguments.address.as_deref())?;
+    let text =
+        common.client.profile.read_input(|| read_address_text(arguments.address.as_deref()))?;
     let create_draft =
         |address| common.create_draft(Recipient::Address { address, is_named: arguments.named });
     let address = match parse_address(&text) {
