@@ -1,16 +1,32 @@
-# remail-3: f refusing servers delay a registration whose copies are signed separately (open)
+# remail-3: f refusing servers delay a registration whose copies are signed separately (partly fixed)
 
 **Found by** a model-run test of upload-2's fix: 13 servers, of which the first 4 refuse, and 9 intakes with separately signed copies of one proof.
 
-**How it showed.** A proof of 6 kB at 32 kbit/s registered in 712 s, against 151 s without refusals. Proofs of 100 and 200 kB had no token after 1,080 s. 95351c0 behaves alike.
-With 40 servers, by computation, 351 uploads take about an hour at that rate, and the client gives up after 30 minutes without a token.
+**How it showed.** A proof of 6 kB at 32 kbit/s registered in 712 s, against 151 s without refusals. 95351c0 behaves alike.
 
-**Cause**, by reading. Each copy has its own refusals. A refusal ranks that copy last, which cancels every upload of it. The servers then queue for the two trial permits in index order, so the first f refuse every copy before an honest server sees one.
-So the cost is f uploads for each copy, where [upload-2](bug-upload-2.md) counts one for each liar.
+**Cause.** Each copy has its own refusals. A refusal ranks that copy last, which cancels every upload of it. The servers then queued for the two trial permits in index order,
+so the first f refused every copy before an honest server saw one.
 
-**Also seen.** With identical copies that reach the intakes before the first poll, each refusal cost about three downloads, not one.
+**Fix.** A server that has refused an email queues one round trip later, and so behind the others. The queue stays first-in, first-out: with strict priority, the retries of silent servers could starve it.
 
-**Not fixed, and no fix was run.** The same ranking and cancellation keep a false email from holding the link, and there was no time to test a change of them on slow links.
-To try: give trial permits first to servers that have refused nothing, and let only a server's first refusal cancel other uploads.
+| Real processes, one or two runs each | Before: first token, registered | After |
+|---|---|---|
+| 6 kB, 32 kbit/s | 591 s, 712 s | 105 s, 222 s |
+| 100 kB, 64 kbit/s | 876 s, 1,012 s | 202 s, 333 s |
+| 100 kB, 32 kbit/s | No token at 1,080 s | 374 s, 625 s |
+| 200 kB, 32 kbit/s | No token at 1,080 s | 670 s, 3 of 9 tokens when the test ended at 800 s |
+| 100 kB, 64 kbit/s, identical copies | 153 s, 270 s | 155 s, 273 s |
+| 100 kB, 64 kbit/s, no refusals | 54 s, 175 s | 55 s, 177 s |
 
-**Test.** `server_that_refuses_every_copy_cancels_another_servers_upload_once_at_most` in `qcf-client` is expected to fail. It shows the cancellations, not the order of the permits.
+The cases of [pacer-2](bug-pacer-2.md), [pacer-3](bug-pacer-3.md) and [handover-3](bug-handover-3.md) still pass, and that of [upload-2](bug-upload-2.md) takes as long as before.
+
+**Cost.** An honest server that has refused a false email gets the true one later: by one or two round trips, and the uploads that queue meanwhile.
+
+**Still open.**
+
+- Each refusal still cancels the other uploads, and causes a download. With 40 servers, 13 of which refuse, a large proof at 32 kbit/s may still time out (not run).
+- By reading, the order is as before once every server has refused some email.
+- With identical copies that reach the intakes before the first poll, each refusal cost about three downloads, not one.
+
+**Tests.** `servers_that_refuse_every_copy_get_one_upload_each_before_the_first_token` in `qcf-server` was seen to fail without the fix, with no token in 30 minutes.
+`server_that_refuses_every_copy_cancels_another_servers_upload_once_at_most` in `qcf-client` is expected to fail, and shows the cancellations.

@@ -39,6 +39,11 @@ impl Emails {
         untried.min_by_key(|it| (it.count_excess_refusals(), it.bytes.len()))
     }
 
+    /// Returns whether the server at `index` has refused any email.
+    pub fn has_refusal_from(&self, index: ServerIndex) -> bool {
+        self.candidates.iter().any(|it| it.refusing_servers.contains(&index))
+    }
+
     /// Returns the emails that a quorum may still accept.
     pub fn list_viable(&self) -> impl Iterator<Item = &Candidate> {
         self.candidates.iter().filter(|it| it.refusals.len() <= self.fault_limit)

@@ -5,14 +5,14 @@ use std::{pin::pin, time::Duration};
 use qcf_protocol::{ServerIndex, registration::Step};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{
     session::Session,
     state::{IntakeStatus, wait_until},
 };
-use crate::core::Stopwatch;
+use crate::core::{RoundTrips, Stopwatch};
 
 /// Each answer may be an email. Four of the largest take 4 minutes at 32 kbit/s, within the 5 that a
 /// timeout allows for the link.
@@ -21,6 +21,9 @@ const MAX_POLL_COUNT: usize = 4;
 const MAX_UPLOAD_BYTES: usize = 512 << 10;
 /// The uploads of emails that may be false. With two, one silent server delays nothing.
 const MAX_TRIAL_COUNT: usize = 2;
+/// A change of the best email makes all servers queue at once. One that has refused an email queues
+/// this much later, or the same f servers could refuse every copy before any other sees one.
+const REFUSAL_QUEUE_DELAY: RoundTrips = RoundTrips(1);
 /// The largest email at 16 kbit/s. Without a limit, a silent liar could keep the turn for as long as
 /// other liars keep the link busy.
 const MAX_TURN_WAIT: Duration = Duration::from_secs(120);
@@ -71,15 +74,30 @@ impl Session<'_> {
                 let is_accepted = wait_until(self.state, |state| {
                     state.emails.select_candidate(index).is_some_and(|it| it.is_mostly_accepted())
                 });
+                let acquire_trial = async {
+                    self.delay_refusing_server(index).await;
+                    self.window.trials.acquire().await
+                };
                 let trial = tokio::select! {
                     biased;
                     () = is_accepted => None,
-                    permit = self.window.trials.acquire() => permit.ok(),
+                    permit = acquire_trial => permit.ok(),
                 };
+                if trial.is_none() {
+                    self.delay_refusing_server(index).await;
+                }
                 let size = email.len().min(MAX_UPLOAD_BYTES) as u32;
                 [trial, self.window.upload_bytes.acquire_many(size).await.ok()]
             }
             _ => [None, None],
+        }
+    }
+
+    /// Sleeps for `REFUSAL_QUEUE_DELAY` if the server at `index` has refused an email.
+    async fn delay_refusing_server(&self, index: ServerIndex) {
+        let has_refused = self.state.borrow().emails.has_refusal_from(index);
+        if has_refused {
+            sleep(self.operation.get_delay(REFUSAL_QUEUE_DELAY)).await;
         }
     }
 

@@ -5,7 +5,7 @@
 use std::{
     future::pending,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
@@ -18,7 +18,10 @@ use qcf_client::{
     transport::{OperationContext, Transport, TransportError, TransportResponse},
 };
 use qcf_mail::proof::MAX_PROOF_BYTES;
-use qcf_protocol::{Descriptor, EpochRange, Request, Response, registration::Step};
+use qcf_protocol::{
+    Descriptor, EpochRange, Request, Response,
+    registration::{ProofError, Refusal, RegistrationResponse, Step},
+};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::Mutex,
@@ -28,7 +31,7 @@ use tokio::{
 
 use crate::{
     email::send_email,
-    fixture::{Fixture, get_reporter},
+    fixture::{Fixture, Lie, get_reporter},
 };
 
 const BYTES_PER_S: u32 = 2125;
@@ -121,6 +124,16 @@ fn try_register_on_slow_link(
 ) -> (Result<usize, RegisterError>, Duration) {
     let servers = Runtime::new().unwrap();
     let fixture = servers.block_on(Fixture::start(if has_liars { 13 } else { 4 }));
+    try_register_with_fixture(&servers, &fixture, mail_delay, has_liars, upload_time)
+}
+
+fn try_register_with_fixture(
+    servers: &Runtime,
+    fixture: &Arc<Fixture>,
+    mail_delay: Duration,
+    has_liars: bool,
+    upload_time: Duration,
+) -> (Result<usize, RegisterError>, Duration) {
     let link = Arc::new(SlowLink {
         fixture: fixture.clone(),
         servers: servers.handle().clone(),
@@ -185,4 +198,43 @@ fn unanswered_uploads_on_a_busy_link_fail_within_twenty_minutes() {
         try_register_on_slow_link(Duration::ZERO, false, Duration::from_secs(86_400));
     assert!(matches!(result, Err(RegisterError::NoQuorum { .. })), "{result:?}");
     assert!(duration < Duration::from_secs(20 * 60), "{duration:?}");
+}
+
+#[test]
+fn servers_that_refuse_every_copy_get_one_upload_each_before_the_first_token() {
+    const FAULT_LIMIT: usize = 4;
+    let servers = Runtime::new().unwrap();
+    let fixture = servers.block_on(Fixture::start(13));
+    let (message, refusal_count) = (OnceLock::new(), AtomicUsize::new(0));
+    let refusal_count_at_first_token = Arc::new(OnceLock::new());
+    let recorded_count = refusal_count_at_first_token.clone();
+    let lie: Lie = Arc::new(move |index, request, response| {
+        Some(match (&request.step, response) {
+            // Each server hands over a copy with other bytes.
+            (step, response) if step.is_poll() => {
+                if let RegistrationResponse::Email(Some(email)) = response {
+                    message.get_or_init(|| email);
+                }
+                let header = format!("X-Copy: {index:02}\r\n");
+                let build_copy = |email: &Vec<u8>| [header.as_bytes(), email].concat();
+                RegistrationResponse::Email(message.get().map(build_copy))
+            }
+            (Step::RedeemEmail(_), _) if usize::from(index) < FAULT_LIMIT => {
+                refusal_count.fetch_add(1, SeqCst);
+                RegistrationResponse::Refused(Refusal::Email(ProofError::MissingAttestation))
+            }
+            (_, response @ RegistrationResponse::Token(_)) => {
+                recorded_count.get_or_init(|| refusal_count.load(SeqCst));
+                response
+            }
+            (_, response) => response,
+        })
+    });
+    fixture.lies.lock().extend((0..13).map(|index| (index, lie.clone())));
+    let upload_time = Duration::from_secs(120);
+    let (result, _) =
+        try_register_with_fixture(&servers, &fixture, Duration::ZERO, false, upload_time);
+    let refusal_count = refusal_count_at_first_token.get();
+    assert!(refusal_count.is_some_and(|it| *it <= FAULT_LIMIT), "{refusal_count:?}, {result:?}");
+    result.unwrap();
 }
