@@ -577,3 +577,31 @@ fn stopped_text_watch_does_not_take_a_locked_profile_for_a_blocked_output() {
     let output = terminal.wait_for_text("exit code ");
     assert!(!output.contains("is blocked"), "the lock counts as a blocked output: {output}");
 }
+
+/// journal/bug-third-8.md
+#[test]
+#[should_panic(expected = "the watch ignores SIGTERM")]
+fn json_watch_with_a_blocked_output_ends_after_a_signal() {
+    use std::{
+        io::{BufRead, BufReader},
+        os::{fd::OwnedFd, unix::net::UnixStream},
+    };
+    let cluster = TestCluster::launch(4);
+    let reporter = cluster.create_client("reporter");
+    reporter.register(REPORTER);
+    let (mut stdout, _reader) = UnixStream::pair().unwrap();
+    stdout.set_nonblocking(true).unwrap();
+    while stdout.write(&[0]).is_ok() {}
+    stdout.set_nonblocking(false).unwrap();
+    let QcfCommand(mut command) = reporter.build_command(&["watch", "--json"]);
+    let mut watch = command.stdout(OwnedFd::from(stdout)).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("Ctrl-C stops")));
+    let script = format!("kill -TERM {}", watch.id());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    let status = watch.try_wait().unwrap();
+    watch.kill().unwrap();
+    watch.wait().unwrap();
+    assert!(status.is_some(), "the watch ignores SIGTERM");
+}
