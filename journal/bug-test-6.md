@@ -10,3 +10,5 @@ A sleep of 20 s before the registration gave the same failure. The servers were 
 **Fix.** The test finds the extent in the owner table. With that sleep it passes, and its limits and assertions are unchanged.
 
 **Cost.** None.
+
+That run of the suite had one more failure among 1,565 tests: `forged_receipt_is_discarded` missed its limit of 3 s for registrations. On two cores it did so in 3 of 4 more runs at a host load of 40 to 170, and in none of 3 on a quiet host.

@@ -33,7 +33,8 @@ pub async fn run(
     loop {
         let height = replica.get_status().height;
         sleep(interval).await;
-        if replica.get_status().height > height {
+        // The replica publishes its stored height just after its start, which is no progress.
+        if !interval.is_zero() && replica.get_status().height > height {
             interval = MIN_INTERVAL;
             continue;
         }

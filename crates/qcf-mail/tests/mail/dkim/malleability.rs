@@ -104,3 +104,21 @@ async fn comment_anywhere_in_a_signed_mime_header_does_not_change_the_text() {
     }
     assert_eq!(refusals, cases.map(|(.., expected)| expected));
 }
+
+/// See journal/bug-third-7.md.
+#[tokio::test]
+#[should_panic(expected = "a comment after a boundary refuses the proof")]
+async fn comment_after_a_boundary_does_not_change_the_text() {
+    let fixture = Fixture::start().await;
+    let names = [&HEADERS[..], &["Content-Type"]].concat();
+    let signer = fixture.create_signer("news.example", "main", &names);
+    let body = format!("--b\r\nContent-Type: text/plain\r\n\r\n{}\r\n--b--\r\n", PROOF.get_body());
+    let mut refusals = Vec::new();
+    for comment in ["", " (x)"] {
+        let headers = format!("Content-Type: multipart/mixed; boundary=\"b\"{comment}\r\n");
+        let message = sign_with(&signer, &replace_body(&headers, &body));
+        refusals.push(fixture.get_refusal(&message).await);
+    }
+    assert_eq!(refusals[0], None);
+    assert_eq!(refusals[1], None, "a comment after a boundary refuses the proof");
+}

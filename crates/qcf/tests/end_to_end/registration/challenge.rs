@@ -130,10 +130,11 @@ fn command_advises_no_repeat_after_another_has_finished_its_registration() {
     let command = owner.build_command(&["register", REPORTER]);
     let command = command.with_option("--maildir-root", empty_root.path());
     let waiting_call = std::thread::spawn(|| command.run_json());
-    let mails = wait_for_mails(&cluster, REPORTER, 4);
-    let mut command = owner.build_command(&["register", REPORTER, "--codes"]);
-    command.0.args(&mails);
-    command.run_json().expect_json(0);
+    wait_for_mails(&cluster, REPORTER, 4);
+    // The waiting call could read the codes of its own attempt from the profile, and succeed too.
+    let command = owner.build_command(&["register", REPORTER, "--restart"]);
+    let maildir_root = cluster.get_layout().get_maildir_root();
+    command.with_option("--maildir-root", maildir_root).run_json().expect_json(0);
     waiting_call.join().unwrap().expect_error(1, "another run would start a new registration");
 }
 
