@@ -169,7 +169,7 @@ All are from reading, or were seen once.
 - A server's resident memory grew by 2 to 4.6 MB over 8,500 blocks of sends and registrations. A power loss can leave `.qcf-*` files in the key directory.
 - In one of two runs with 16 servers on an overloaded host, reads stayed slow for 25 s after a partition of 4 s.
 - At 16 kbit/s, half the promised rate, a proof of 200 kB failed once with the fix of reload-2 and registered once without it.
-- A restore that never finishes keeps a closed request's secrets. Two resends that pass their last check within milliseconds both send.
+- A restore that never finishes keeps a closed request's secrets.
 - A running `qcf watch` does not reload a replaced network file.
 - With overloaded relays, the health summary and a watch may still blame the device, and a `MixError::NoRelay` always advises checking the connection.
 - `ceremony join` refuses a founding that only 0.2.0 accepts. `relay --init` prints the key of a damaged file. A lost `network_file` is not restored from a damaged `keys/network.toml`.

@@ -459,6 +459,26 @@ fn resend_that_asks_does_not_repeat_what_another_has_sent_meanwhile() {
     terminal.expect_exit(2);
 }
 
+/// The open part of journal/bug-reclient-2.md.
+#[test]
+#[should_panic(expected = "the note was sent again")]
+fn resend_that_asks_does_not_repeat_what_another_has_sent_and_deleted_meanwhile() {
+    let denying = DenyingCluster::launch();
+    let source = denying.cluster.create_client("source");
+    let id = denying.send_without_receipt(&source, "tip");
+    let arguments = ["send", "ada@gmial.com", "--draft", &id, "--no-wait", "--yes"];
+    let mut terminal = Terminal::spawn(source.build_command(&arguments[..5]), 80);
+    terminal.wait_for_text("[y/N]");
+    terminal.input.write_all(b"y\n").unwrap();
+    terminal.wait_for_text("gmail.com");
+    let resent = source.run(&arguments).expect_json(4);
+    source.run(&["delete", resent["id"].as_str().unwrap()]).expect_json(0);
+    terminal.input.write_all(b"y\n").unwrap();
+    let output = terminal.wait_for_text("exit code ");
+    let entry_count = source.open_client().get_profile().list_outbox().unwrap().len();
+    assert_eq!(entry_count, 1, "the note was sent again: {output}");
+}
+
 #[test]
 fn kept_reply_to_a_deleted_request_is_not_offered_for_sending() {
     use qcf_client::{Draft, Recipient};
