@@ -17,8 +17,8 @@ use super::{
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
     core::{
-        FreshCheckpoint, MAX_CALL_DURATION, Outcome, TimeoutError, UnknownCause,
-        get_collection_interval,
+        FreshCheckpoint, MAX_CALL_DURATION, MixError, Outcome, TimeoutError, UnknownCause,
+        UploadError, get_collection_interval,
     },
     profile::{Entry, StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
@@ -258,14 +258,18 @@ impl Client {
             Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL)
         };
         let permit = connections.acquire().await;
+        let mut upload_error = None;
         if let Some(checkpoint) = checkpoint {
             let deadline = checkpoint.to_instant(pending.slot.get_upload_deadline_ms());
             if let SendStatus::Uploading(_, envelope) = &entry.status
                 && Instant::now() < deadline
-                && !self.repeat_upload(id, envelope, deadline).await?
+                && let Err(error) = self.repeat_upload(id, envelope, deadline).await?
                 && checkpoint.estimate_time_ms() < pending.slot.end_ms
             {
-                return Ok(TurnResult::RetryAt(id, get_retry_time()));
+                return Ok(match error {
+                    Some(error) => TurnResult::Failed(id, get_retry_time(), Box::new(error.into())),
+                    None => TurnResult::RetryAt(id, get_retry_time()),
+                });
             }
             let due_time = checkpoint.to_instant(pending.due_ms);
             if due_time > Instant::now() + MAX_DUE_WAIT {
@@ -274,15 +278,19 @@ impl Client {
             sleep_until(due_time).await;
         } else if let SendStatus::Uploading(_, envelope) = &entry.status {
             // The entry rejects it if the slot has closed.
-            self.repeat_upload(id, envelope, Instant::now() + MAX_CALL_DURATION).await?;
+            let deadline = Instant::now() + MAX_CALL_DURATION;
+            upload_error = self.repeat_upload(id, envelope, deadline).await?.err().flatten();
         }
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
         let (outcome, _) = self.core.collect_receipt_with_guard(pending, time_ms, permit).await;
         Ok(match SendEvent::from_outcome(&outcome) {
             Some(event) => TurnResult::Final(self.record_event(id, event).await?.map(Box::new)),
-            None => match outcome {
-                Outcome::Unknown(cause @ UnknownCause::Collection(_)) => {
+            None => match (outcome, upload_error) {
+                (Outcome::Unknown(cause @ UnknownCause::Collection(_)), _) => {
                     TurnResult::Failed(id, get_retry_time(), cause.into())
+                }
+                (_, Some(error)) => {
+                    TurnResult::Failed(id, get_retry_time(), Box::new(error.into()))
                 }
                 _ => TurnResult::RetryAt(id, get_retry_time()),
             },
@@ -314,30 +322,32 @@ impl Client {
         Ok(self.profile.run_blocking(move |profile| profile.write(add_requests)).await?)
     }
 
-    /// Returns whether the entry mix has acknowledged `envelope`. Tries for one timeout at most.
+    /// The inner result is `Ok` if the entry mix has acknowledged `envelope`, and has no error if
+    /// another call has ended the send. Tries for one timeout at most.
     async fn repeat_upload(
         &self,
         id: Digest,
         envelope: &Envelope,
         deadline: Instant,
-    ) -> Result<bool, Error> {
+    ) -> Result<Result<(), Option<UploadError>>, Error> {
         self.record_event(id, SendEvent::UploadRepeated).await?;
         // The original call may have reported the envelope as refused since it was listed.
         let sends = self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends())).await?;
         if sends.iter().all(|send| send.id != id) {
-            return Ok(false);
+            return Ok(Err(None));
         }
-        let operation = self.core.start_operation();
+        let (operation, start) = (self.core.start_operation(), Instant::now());
         let upload = operation.upload_envelope(envelope, deadline);
         let result = operation
             .run_with_timeout(operation.start_stopwatch(), || operation.get_timeout(), upload)
             .await;
         drop(operation);
-        let is_acknowledged = matches!(result, Some(Ok(())));
-        if is_acknowledged {
+        let timeout = UploadError { was_sent: true, cause: MixError::TimedOut(start.elapsed()) };
+        let result = result.unwrap_or(Err(timeout));
+        if result.is_ok() {
             self.record_event(id, SendEvent::Acknowledged).await?;
         }
-        Ok(is_acknowledged)
+        Ok(result.map_err(Some))
     }
 }
 

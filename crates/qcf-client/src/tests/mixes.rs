@@ -567,7 +567,6 @@ async fn syncs_leave_an_overdue_receipt_to_the_outbox_after_three_requests() {
 
 /// journal/bug-third-5.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the failed upload was not returned")]
 async fn collection_returns_the_failure_of_a_repeated_upload() {
     let simulation = Simulation::with_mixes(4, 4, SLOT_S);
     let (user, draft, options) =
