@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `command_advises_no_repeat_after_another_has_finished_its_registration`, which failed without the fix. Its first form failed in 6 of 20 runs on a busy host: the waiting command read the other's codes from the profile, and rightly succeeded too. The other command now restarts the attempt.
+**Test.** `command_advises_no_repeat_after_another_has_finished_its_registration`, which failed without the fix. Its first form failed in 6 of 20 runs on a busy host: the waiting command read the other's codes from the profile, and rightly succeeded too. The other command now restarts the attempt, which gives the same error. `call_without_codes_ends_after_another_has_finished_its_registration` covers the finished attempt.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** No test fails without this fix. That of rekeys-4 repeats the start, because a busy host can miss the 2 s. The finder's script on real processes counts single starts.
+**Test.** No test fails without this fix. That of rekeys-4 repeats the start, because a busy host can miss the 2 s. The finder's script on real processes counts single starts: 20 of 20 erased the share with the fix.

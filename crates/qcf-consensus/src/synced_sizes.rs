@@ -101,6 +101,8 @@ impl SyncedSizes {
         if file.metadata()?.len() == 0 {
             // After a power loss, a block that was never synced may hold a deleted file's data.
             let temporary_path = directory.join(TEMPORARY_FILE_NAME);
+            // A crash may have left one with another owner. If it stays, the creation fails.
+            let _ = fs::remove_file(&temporary_path);
             let temporary_file = fs::File::create(&temporary_path)?;
             temporary_file.write_all_at(&pages, 0)?;
             temporary_file.sync_all()?;

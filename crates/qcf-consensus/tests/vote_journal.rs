@@ -389,6 +389,15 @@ fn check_damaged_large_record_hides_no_loss(bit_mask: u8) {
     );
 }
 
+/// A link into a missing directory stands for a file of another owner, which root could open.
+#[test]
+fn temporary_record_that_cannot_be_opened_stops_no_engine() {
+    let directory = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("missing/file", directory.path().join(".synced-sizes.new")).unwrap();
+    run_engine(directory.path(), 1).unwrap();
+    assert_eq!(fs::read(directory.path().join("synced-sizes")).unwrap().len(), PAGE_SIZE);
+}
+
 /// The open part of recheck-5. A power loss in the first write of the first vote leaves the same files.
 #[test]
 #[should_panic(expected = "the server signed twice")]
