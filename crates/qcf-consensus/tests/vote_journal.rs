@@ -389,11 +389,12 @@ fn check_damaged_large_record_hides_no_loss(bit_mask: u8) {
     );
 }
 
-/// A link into a missing directory stands for a file of another owner, which root could open.
+/// A link to a directory stands for a file of another owner, which root could write.
 #[test]
 fn temporary_record_that_cannot_be_opened_stops_no_engine() {
     let directory = tempfile::tempdir().unwrap();
-    std::os::unix::fs::symlink("missing/file", directory.path().join(".synced-sizes.new")).unwrap();
+    let target = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(&target, directory.path().join(".synced-sizes.new")).unwrap();
     run_engine(directory.path(), 1).unwrap();
     assert_eq!(fs::read(directory.path().join("synced-sizes")).unwrap().len(), PAGE_SIZE);
 }
