@@ -14,12 +14,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
     State, Status,
-    attester::AttestationReply,
-    candidate::Candidate,
-    disk::{omit_damaged, read_page},
-    mempool::OutcomeReply,
-    nonces::NonceReply,
+    consensus::candidate::Candidate,
+    freshness::attester::AttestationReply,
+    pending::{mempool::OutcomeReply, nonces::NonceReply},
     status::StatusTimer,
+    storage::disk::{omit_damaged, read_page},
 };
 use crate::ledger::{Ledger, Summary};
 

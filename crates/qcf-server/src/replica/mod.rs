@@ -7,55 +7,22 @@
 //!
 //! A failed assertion ends the process. None depends on what a peer sends.
 
-mod admission;
-mod agreement;
-mod assembler;
-mod attester;
-mod block_builder;
-mod block_fetcher;
-mod candidate;
-mod chain;
-mod clock_monitor;
-mod committer;
-mod costs;
-mod disk;
-mod engine_supervisor;
-mod epoch;
-mod epoch_end;
-mod fence;
-mod finalizer;
+mod consensus;
 mod freshness;
-mod gossip;
 mod handle;
-mod handover;
-mod inbound;
-mod jobs;
-mod journal_probe;
-mod key_reload;
-mod key_source;
 mod membership;
-mod mempool;
-pub mod messages;
 mod mode;
-mod nonces;
 mod peers;
-mod pending_pool;
+mod pending;
 mod recovery;
-mod repair;
-mod responder;
-mod stall_reports;
+mod signing;
 mod status;
-mod status_poller;
-mod submit;
+mod storage;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]
 mod tests;
 mod time;
-mod timeout_scaler;
-mod transfer;
-mod vote_loss;
-mod voter;
 
 use std::{
     path::PathBuf,
@@ -63,58 +30,64 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-pub use admission::{Lane, LaneLimits, MessageKind};
 use anyhow::Context;
 use commonware_runtime::reschedule;
-pub use disk::{StorageStatus, check_period_files, find_network_id};
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,
     stream::{self, BoxStream, FuturesUnordered},
 };
 pub use handle::{ReplicaHandle, Tip};
-pub use key_source::{KeySource, LossHeight};
+pub use membership::key_source::{KeySource, LossHeight};
+pub use peers::admission::{Lane, LaneLimits, MessageKind};
+pub use peers::messages;
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::{EngineEvent, Inbound, PeerKey, PeerSender, Runtime, Timeouts, Tuning};
 use qcf_protocol::{Digest, Network, Nonce};
 use qcf_store::ExtentId;
 use rand::RngExt;
 pub use status::{State, Status};
+pub use storage::disk::{StorageStatus, check_period_files, find_network_id};
 use tokio::sync::{mpsc, watch};
 
 use self::{
-    admission::Admission,
-    assembler::ProposalAssembler,
-    attester::{AttestationCheckResult, Attester},
-    block_builder::BlockBuilder,
-    block_fetcher::BlockFetcher,
-    chain::Chain,
-    clock_monitor::ClockMonitor,
-    committer::{Commit, Committer},
-    disk::{BlockWriter, Disk, LogEntry, Recovered, is_disk_full, spawn_blocking_task},
-    engine_supervisor::{EngineSupervisor, Floor},
-    epoch::Epoch,
-    epoch_end::UnfinishedEpoch,
-    fence::SigningFence,
-    finalizer::Finalizer,
-    gossip::Gossip,
+    consensus::{
+        assembler::ProposalAssembler,
+        block_builder::BlockBuilder,
+        chain::Chain,
+        engine_supervisor::{EngineSupervisor, Floor},
+        finalizer::Finalizer,
+        voter::{ProofCheckResult, Voter},
+    },
+    freshness::attester::{AttestationCheckResult, Attester},
     handle::Command,
-    handover::HandoverTracker,
-    jobs::Checked,
-    journal_probe::JournalProbe,
-    key_reload::KeyReload,
-    membership::HandoverRefresh,
+    membership::{
+        HandoverRefresh, epoch::Epoch, epoch_end::UnfinishedEpoch, handover::HandoverTracker,
+        key_reload::KeyReload,
+    },
     mode::{Mode, ModeConditions},
-    peers::Peers,
-    pending_pool::{ChainView, PendingPool},
-    repair::{Repairer, run_scrub},
-    stall_reports::StallReports,
+    peers::{Peers, admission::Admission, jobs::Checked},
+    pending::{
+        gossip::Gossip,
+        pending_pool::{ChainView, PendingPool},
+    },
+    recovery::{
+        block_fetcher::BlockFetcher,
+        clock_monitor::ClockMonitor,
+        status_poller::StatusPoller,
+        transfer::{StateTransfer, Transferred},
+    },
+    signing::{
+        fence::SigningFence, journal_probe::JournalProbe, stall_reports::StallReports,
+        vote_loss::VoteLoss,
+    },
     status::StatusTimer,
-    status_poller::StatusPoller,
+    storage::{
+        committer::{Commit, Committer},
+        disk::{BlockWriter, Disk, LogEntry, Recovered, is_disk_full, spawn_blocking_task},
+        repair::{Repairer, run_scrub},
+    },
     time::{RoundTrips, Time, to_unix_ms},
-    transfer::{StateTransfer, Transferred},
-    vote_loss::VoteLoss,
-    voter::{ProofCheckResult, Voter},
 };
 use crate::{
     hooks::{Hooks, NoHooks},

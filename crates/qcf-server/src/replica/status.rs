@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Mode, Replica, StorageStatus, TICK_INTERVAL,
-    clock_monitor::ClockReport,
-    disk::STALL_TIMEOUT_MS,
+    recovery::clock_monitor::ClockReport,
+    storage::disk::STALL_TIMEOUT_MS,
     time::{Time, to_unix_ms},
 };
 

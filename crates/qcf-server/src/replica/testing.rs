@@ -22,10 +22,12 @@ use qcf_protocol::{
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
-    candidate::{Candidate, Payload},
-    chain::Chain,
-    epoch::Epoch,
-    pending_pool::ChainView,
+    consensus::{
+        candidate::{Candidate, Payload},
+        chain::Chain,
+    },
+    membership::epoch::Epoch,
+    pending::pending_pool::ChainView,
     time::Time,
 };
 use crate::ledger::{Executed, Executor, Ledger, RecordIndex};

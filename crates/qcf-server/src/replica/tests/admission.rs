@@ -13,11 +13,13 @@ use qcf_protocol::{
 use super::Harness;
 use crate::replica::{
     Lane,
-    admission::{Admission, Item},
-    assembler::LOOKAHEAD_VIEW_COUNT,
-    costs,
-    messages::*,
-    responder::list_groups,
+    consensus::assembler::LOOKAHEAD_VIEW_COUNT,
+    peers::{
+        admission::{Admission, Item},
+        costs,
+        messages::*,
+        responder::list_groups,
+    },
     testing::{Fixture, INVALID_WORK},
     time::to_ms,
 };

@@ -27,7 +27,10 @@ use tokio::sync::oneshot;
 use super::{Cost, Harness};
 use crate::{
     ledger::Executed,
-    replica::{Lane, MessageKind, assembler::create_compact_block, messages::*, testing::Fixture},
+    replica::{
+        Lane, MessageKind, consensus::assembler::create_compact_block, peers::messages::*,
+        testing::Fixture,
+    },
 };
 
 const DOCUMENT: &str = include_str!("../../../../../docs/peer-messages.md");

@@ -23,7 +23,7 @@ use tempfile::TempDir;
 
 use super::{
     KeySource, Replica, ReplicaConfig,
-    messages::{Query, RecoveryMessage, decode_message},
+    peers::messages::{Query, RecoveryMessage, decode_message},
     testing::{Fixture, RecordingSender, create_roster_keys},
 };
 use crate::ledger::Executed;

@@ -1,0 +1,237 @@
+//! Rebuilds each leader's block from the groups that this server holds.
+//!
+//! A compact block takes its groups when it arrives, so the mempool may evict them afterwards. A
+//! group that arrives later costs one lookup for each incomplete proposal.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use qcf_protocol::{Block, Body, Digest, RecordGroup};
+
+use super::candidate::{Candidate, Payload};
+use crate::ledger::Executed;
+use crate::replica::{
+    peers::{
+        costs,
+        messages::{CompactBlock, RecordKey},
+    },
+    pending::mempool::Mempool,
+};
+
+/// How far from this server's view a proposal is kept, or a leader is looked for.
+pub const LOOKAHEAD_VIEW_COUNT: u64 = 8;
+
+#[derive(Default)]
+pub struct ProposalAssembler {
+    /// The views whose leader has sent a proposal.
+    views: BTreeSet<u64>,
+    /// By view.
+    incomplete: BTreeMap<u64, Assembly>,
+}
+
+struct Assembly {
+    digest: Digest,
+    compact: Box<CompactBlock>,
+    /// By index in the block.
+    groups: Vec<Option<Arc<RecordGroup>>>,
+    /// The index of each group that has not arrived.
+    missing: HashMap<RecordKey, usize>,
+    is_requested: bool,
+}
+
+impl ProposalAssembler {
+    /// Returns the first view from `engine_view` on whose proposal has not arrived.
+    pub fn get_open_view(&self, engine_view: u64) -> u64 {
+        engine_view + u64::from(self.views.contains(&engine_view))
+    }
+
+    /// Returns whether a proposal for `view` would be kept. Any other is fetched if the engine asks
+    /// about it.
+    pub fn expects_proposal(&self, view: u64, engine_view: u64) -> bool {
+        view.abs_diff(engine_view) <= LOOKAHEAD_VIEW_COUNT && !self.views.contains(&view)
+    }
+
+    /// Records that the leader of `view` has sent its one proposal.
+    pub fn claim_view(&mut self, view: u64) {
+        self.views.insert(view);
+    }
+
+    /// Returns the block if `mempool` holds all its groups. Like every rebuilt block, it may differ
+    /// from what its header commits to, which the chain checks.
+    pub fn insert_proposal(
+        &mut self,
+        compact: Box<CompactBlock>,
+        mempool: &Mempool,
+    ) -> Option<Arc<Block>> {
+        let (view, digest) = (compact.header.view, compact.header.compute_digest());
+        self.views.get(&view)?;
+        costs::record_records(compact.groups.len());
+        let missing: HashMap<_, _> = compact.groups.iter().map(|(key, _)| *key).zip(0..).collect();
+        // A block that holds a group twice is invalid.
+        if missing.len() < compact.groups.len() {
+            return None;
+        }
+        let entries = Vec::from_iter(missing.keys().filter_map(|key| mempool.get_entry(key)));
+        let groups = vec![None; missing.len()];
+        let mut assembly = Assembly { digest, compact, groups, missing, is_requested: false };
+        entries.into_iter().for_each(|entry| assembly.fill_group(&entry.candidate));
+        self.incomplete.insert(view, assembly);
+        self.take_complete_blocks().pop()
+    }
+
+    /// Returns the blocks that `candidates` complete. Their proofs need not be verified.
+    pub fn offer_candidates(&mut self, candidates: &[Candidate]) -> Vec<Arc<Block>> {
+        costs::record_table_accesses(self.incomplete.len() * candidates.len());
+        for assembly in self.incomplete.values_mut() {
+            candidates.iter().for_each(|candidate| assembly.fill_group(candidate));
+        }
+        self.take_complete_blocks()
+    }
+
+    /// Returns the indexes of the groups that the proposed block `digest` lacks, unless it is not
+    /// being rebuilt or they were requested before.
+    pub fn request_missing_groups(&mut self, digest: &Digest) -> Option<Vec<u32>> {
+        let mut assemblies = self.incomplete.values_mut();
+        let assembly =
+            assemblies.find(|assembly| assembly.digest == *digest && !assembly.is_requested)?;
+        assembly.is_requested = true;
+        let groups = (0..).zip(&assembly.groups);
+        Some(groups.filter(|(_, group)| group.is_none()).map(|(index, _)| index).collect())
+    }
+
+    pub fn remove_old_views(&mut self, engine_view: u64) {
+        let oldest_view = engine_view.saturating_sub(LOOKAHEAD_VIEW_COUNT);
+        self.views.retain(|&view| view >= oldest_view);
+        self.incomplete.retain(|&view, _| view >= oldest_view);
+    }
+
+    fn take_complete_blocks(&mut self) -> Vec<Arc<Block>> {
+        let complete = self.incomplete.extract_if(.., |_, assembly| assembly.missing.is_empty());
+        complete.map(|(_, assembly)| assembly.into_block()).collect()
+    }
+}
+
+impl Assembly {
+    fn fill_group(&mut self, candidate: &Candidate) {
+        if let Payload::Group(group) = &candidate.payload
+            && let Some(index) = self.missing.remove(&candidate.get_key())
+        {
+            let (group, pass) =
+                (self.groups[index].insert(group.clone()), self.compact.groups[index].1);
+            // A group can have several valid passes.
+            if group.pass != pass {
+                Arc::make_mut(group).pass = pass;
+            }
+        }
+    }
+
+    fn into_block(self) -> Arc<Block> {
+        let CompactBlock { header, change, submissions, nonce_roots, .. } = *self.compact;
+        let groups = self.groups.into_iter().map(|group| group.expect("none is missing")).collect();
+        Arc::new(Block { header, body: Body { submissions, groups, nonce_roots, change } })
+    }
+}
+
+pub fn create_compact_block(executed: &Executed) -> CompactBlock {
+    let Block { header, body } = &*executed.block;
+    let groups = executed.payload_keys[body.submissions.len()..].iter().zip(&body.groups);
+    CompactBlock {
+        header: header.clone(),
+        change: body.change.clone(),
+        submissions: body.submissions.clone(),
+        groups: groups.map(|(key, group)| (*key, group.pass)).collect(),
+        nonce_roots: body.nonce_roots.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_crypto::{ed25519::Signature, meter::Meter};
+    use qcf_protocol::{constants::MAX_SERVER_COUNT, pass::get_block_quota};
+
+    use super::*;
+    use crate::replica::{peers::messages::MAX_COMPACT_SUBMISSION_COUNT, testing::Fixture};
+
+    /// Returns a block of one submission and `group_count` groups, and an assembler that has received
+    /// its proposal while the mempool held only the first `held_count` groups. The mempool is gone
+    /// afterwards.
+    fn start_assembly(group_count: usize, held_count: usize) -> (Arc<Block>, ProposalAssembler) {
+        let mut fixture = Fixture::new(4);
+        let groups = Vec::from_iter((0..group_count).flat_map(|_| fixture.create_groups(0, 1)));
+        let mut mempool = Mempool::new(4);
+        for group in &groups[..held_count] {
+            assert!(mempool.insert(fixture.verify_payload(group.clone()), None, 0));
+        }
+        let body = Body { submissions: fixture.create_submissions(1), groups, ..Body::default() };
+        let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
+        let mut assembler = ProposalAssembler::default();
+        assembler.claim_view(1);
+        let compact = Box::new(create_compact_block(&executed));
+        assert_eq!(assembler.insert_proposal(compact, &mempool), None);
+        (executed.block.clone(), assembler)
+    }
+
+    fn offer_group(assembler: &mut ProposalAssembler, group: &Arc<RecordGroup>) -> Vec<Arc<Block>> {
+        assembler.offer_candidates(&[Candidate::new(group.clone())])
+    }
+
+    #[test]
+    fn a_block_is_rebuilt_from_its_own_submissions_and_evicted_late_and_fetched_groups() {
+        let (block, mut assembler) = start_assembly(4, 2);
+        let (digest, groups) = (block.header.compute_digest(), &block.body.groups);
+        assert_eq!(offer_group(&mut assembler, &groups[3]), []);
+        assert_eq!(assembler.request_missing_groups(&digest), Some(vec![2]));
+        assert_eq!(assembler.request_missing_groups(&digest), None);
+        assert_eq!(offer_group(&mut assembler, &groups[2]), std::slice::from_ref(&block));
+    }
+
+    #[test]
+    fn a_block_gets_the_pass_that_its_leader_names() {
+        let (block, mut assembler) = start_assembly(1, 0);
+        let group =
+            RecordGroup { pass: Signature([0; 64]), ..RecordGroup::clone(&block.body.groups[0]) };
+        assert_eq!(offer_group(&mut assembler, &Arc::new(group)), [block]);
+    }
+
+    #[test]
+    fn a_compact_block_holds_the_quotas_of_any_roster() {
+        for server_count in 1..=MAX_SERVER_COUNT {
+            assert!(server_count * get_block_quota(server_count) <= MAX_COMPACT_SUBMISSION_COUNT);
+        }
+    }
+
+    #[test]
+    fn the_cost_of_gossip_does_not_depend_on_the_size_of_an_incomplete_proposal() {
+        let measure_offer = |group_count| {
+            let (block, mut assembler) = start_assembly(group_count, group_count - 1);
+            let meter = Meter::start();
+            assert_eq!(assembler.offer_candidates(&[]), []);
+            assert_eq!(offer_group(&mut assembler, &block.body.groups[0]), []);
+            meter.get_cost()
+        };
+        assert_eq!(measure_offer(2), measure_offer(40));
+    }
+
+    #[test]
+    fn each_nearby_view_takes_one_proposal_until_it_is_old() {
+        let (block, mut assembler) = start_assembly(1, 0);
+        assert_eq!(
+            [1, 2, 9, 10].map(|view| assembler.expects_proposal(view, 1)),
+            [false, true, true, false]
+        );
+        assert_eq!(assembler.get_open_view(1), 2);
+        assembler.remove_old_views(2 + LOOKAHEAD_VIEW_COUNT);
+        assert_eq!(offer_group(&mut assembler, &block.body.groups[0]), []);
+    }
+
+    #[test]
+    fn a_proposal_that_names_a_missing_group_twice_is_dropped() {
+        let (block, mut assembler) = start_assembly(1, 0);
+        let mut compact = assembler.incomplete.remove(&1).unwrap().compact;
+        compact.groups.push(compact.groups[0]);
+        assert_eq!(assembler.insert_proposal(compact, &Mempool::new(4)), None);
+        assert_eq!(offer_group(&mut assembler, &block.body.groups[0]), []);
+    }
+}

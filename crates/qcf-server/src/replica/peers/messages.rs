@@ -1,0 +1,213 @@
+//! What replicas send each other outside the engine. Each channel has one message type.
+//!
+//! Decoding refuses a list that is longer than an honest server sends. Only a [`Change`] and a
+//! [`EpochTransition`] hold addresses, whose decoding is costly, and a message holds one of them at most.
+
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
+use qcf_crypto::{ed25519::Signature, multisig};
+use qcf_protocol::{
+    Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, Page, PageRequest,
+    RecordGroup, Submission,
+    attestation::Statement,
+    change::readiness::Readiness,
+    codec::{self, read_length, read_limited, read_list},
+    constants::{MAX_BLOCK_GROUP_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
+};
+use qcf_store::{ExtentId, MAX_COPY_SIZE};
+
+use crate::ledger::Summary;
+pub use crate::ledger::{RecordKey, to_record_key};
+pub use crate::replica::recovery::transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT};
+
+/// The submissions and the groups in one gossip message, which the event loop takes in one step.
+pub const MAX_PENDING_RECORD_COUNT: usize = 256;
+pub const MAX_PENDING_GROUP_COUNT: usize = 8;
+/// The sum of all origins' quotas in any roster.
+pub const MAX_COMPACT_SUBMISSION_COUNT: usize = MAX_SERVER_COUNT;
+/// A header with the roots of three periods and two archives has 357 bytes.
+pub const MAX_HEADER_SIZE: usize = 512;
+/// The blocks in one response: more than a server keeps in memory.
+pub const MAX_RESPONSE_BLOCK_COUNT: usize = 128;
+const MAX_HELD_VOTE_COUNT: usize = 8;
+
+/// A leader's block, on `Channel::Proposals`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ProposalMessage {
+    Whole(#[borsh(deserialize_with = "read_proposed_block")] Arc<Block>),
+    Compact(Box<CompactBlock>),
+}
+
+/// A block that names its groups by key, for voters that have received them already. Its few
+/// submissions are whole, so that no server can make voters fetch one by gossiping it to the leader
+/// alone.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompactBlock {
+    #[borsh(deserialize_with = "read_header")]
+    pub header: Header,
+    /// Precedes the lists, so that admission sees whether there is one.
+    #[borsh(deserialize_with = "read_change")]
+    pub change: Option<Box<Change>>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_COMPACT_SUBMISSION_COUNT>")]
+    pub submissions: Vec<Submission>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
+    pub groups: Vec<(RecordKey, Signature)>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_SERVER_COUNT>")]
+    pub nonce_roots: Vec<Digest>,
+}
+
+/// What waits for a block, on `Channel::Pending`.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct PendingMessage {
+    /// The other fields of a message with a change are ignored.
+    #[borsh(deserialize_with = "read_change")]
+    pub change: Option<Box<Change>>,
+    /// Replaces the sender's earlier root.
+    pub nonce_root: Option<Digest>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_RECORD_COUNT>")]
+    pub submissions: Vec<Submission>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_GROUP_COUNT>")]
+    pub groups: Vec<Arc<RecordGroup>>,
+}
+
+/// A query or its response, with the id that pairs them, on `Channel::Recovery`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum RecoveryMessage {
+    Query(u64, Query),
+    /// `None` if the peer lacks the data, or the sender of the query has used up its budget.
+    Response(u64, Option<QueryResponse>),
+    /// The checkpoint of the last block of an epoch.
+    EpochEnd(Box<Checkpoint>),
+    /// The sender's statement on the handover of the proposal with this digest.
+    Readiness(Digest, Readiness),
+}
+
+/// The variants of [`Query`] and of [`QueryResponse`], in the order of both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshDeserialize)]
+pub enum QueryKind {
+    Status,
+    Blocks,
+    Summary,
+    Pages,
+    Groups,
+    Extent,
+    Attestation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// From a server whose latest known epoch is `epoch`.
+    Status {
+        epoch: u64,
+    },
+    /// The block `digest` and its ancestors of the same epoch above `above_height`, newest first,
+    /// as many as fit.
+    Blocks {
+        digest: Digest,
+        above_height: u64,
+    },
+    Summary,
+    /// One batch of a state transfer.
+    Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<PageRequest>),
+    /// The groups that a voter lacks to rebuild the block `digest`.
+    Groups {
+        digest: Digest,
+        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
+        indexes: Vec<u32>,
+    },
+    /// The stored bytes with which the sender repairs `extent` against a head of `length` records.
+    Extent {
+        extent: ExtentId,
+        length: u64,
+    },
+    /// A signature on this statement, or on the same with a higher bound.
+    Attestation(Statement),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum QueryResponse {
+    Status(Box<PeerStatus>),
+    Blocks(#[borsh(deserialize_with = "read_blocks")] Vec<Arc<Block>>),
+    Summary(Box<Summary>),
+    Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<Page>),
+    Groups(
+        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
+        Vec<Arc<RecordGroup>>,
+    ),
+    Extent(#[borsh(deserialize_with = "read_list::<_, _, MAX_COPY_SIZE>")] Vec<u8>),
+    Attestation {
+        view_bound: u64,
+        signature: multisig::Signature,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PeerStatus {
+    pub epoch: u64,
+    /// Unix time by the peer's wall clock.
+    pub wall_clock_ms: u64,
+    /// The highest that the peer has verified, even if it lacks the blocks.
+    pub checkpoint: Option<Checkpoint>,
+    /// The committed height, if the peer is fenced or takes the network for stalled.
+    pub stalled_height: Option<u64>,
+    /// The transition that follows the epoch in the query.
+    pub transition: Option<EpochTransition>,
+    /// The latest votes that the asking server sent.
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_HELD_VOTE_COUNT>")]
+    pub held_votes: Vec<Vec<u8>>,
+}
+
+impl Query {
+    pub fn get_kind(&self) -> QueryKind {
+        match self {
+            Self::Status { .. } => QueryKind::Status,
+            Self::Blocks { .. } => QueryKind::Blocks,
+            Self::Summary => QueryKind::Summary,
+            Self::Pages(_) => QueryKind::Pages,
+            Self::Groups { .. } => QueryKind::Groups,
+            Self::Extent { .. } => QueryKind::Extent,
+            Self::Attestation(_) => QueryKind::Attestation,
+        }
+    }
+}
+
+pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
+    codec::encode(&(PROTOCOL_VERSION, message)).into()
+}
+
+/// Returns `None` for a message that is malformed or of another version.
+pub fn decode_message<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    codec::decode(bytes.strip_prefix(&[PROTOCOL_VERSION])?, MAX_PEER_MESSAGE_SIZE).ok()
+}
+
+pub(in crate::replica) fn read_header(reader: &mut impl Read) -> io::Result<Header> {
+    read_limited::<_, _, MAX_HEADER_SIZE>(reader)
+}
+
+fn read_change(reader: &mut impl Read) -> io::Result<Option<Box<Change>>> {
+    read_limited::<_, _, { 1 + MAX_CHANGE_SIZE }>(reader)
+}
+
+fn read_block(reader: &mut impl Read, max_change_size: usize) -> io::Result<Arc<Block>> {
+    let header = read_header(reader)?;
+    let body = Body::read_limited(reader, max_change_size)?;
+    Ok(Arc::new(Block { header, body }))
+}
+
+fn read_proposed_block(reader: &mut impl Read) -> io::Result<Arc<Block>> {
+    read_block(reader, MAX_CHANGE_SIZE)
+}
+
+/// A block with a change is the last of its epoch, and so can only be the newest.
+fn read_blocks(reader: &mut impl Read) -> io::Result<Vec<Arc<Block>>> {
+    let length = read_length(reader, MAX_RESPONSE_BLOCK_COUNT)?;
+    (0..length)
+        .map(|index| read_block(reader, if index == 0 { MAX_CHANGE_SIZE } else { 0 }))
+        .collect()
+}

@@ -1,0 +1,86 @@
+//! Builds the responses to peers' queries. Each function returns `None` for a refusal.
+
+use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
+use qcf_protocol::{Digest, PageRequest, constants::RECORD_SIZE};
+use qcf_store::{ExtentId, MAX_COPY_SIZE, Store};
+
+use super::{
+    costs,
+    messages::{MAX_BATCH_RECORD_COUNT, MAX_RESPONSE_BLOCK_COUNT, QueryResponse},
+};
+use crate::replica::{
+    Tip,
+    consensus::chain::Chain,
+    storage::disk::{omit_damaged, read_page},
+};
+
+/// Leaves room for the response's tags and id.
+const MAX_BLOCKS_SIZE: usize = MAX_PEER_MESSAGE_SIZE - 1024;
+
+/// Returns the block `digest` and its ancestors of the same epoch above `above_height`, as many as
+/// fit.
+pub fn list_blocks(chain: &Chain, digest: &Digest, above_height: u64) -> Option<QueryResponse> {
+    let newest = chain.get_block(digest)?;
+    let ancestors = std::iter::successors(chain.get_block(&newest.header.parent), |block| {
+        chain.get_block(&block.header.parent)
+    })
+    .take_while(|block| {
+        // A faulty leader's block may name any parent, and only the newest may hold a change.
+        block.header.height > above_height
+            && block.header.epoch == newest.header.epoch
+            && block.body.change.is_none()
+    });
+    let mut total_size = 0;
+    let blocks = std::iter::once(newest)
+        .chain(ancestors)
+        .take(MAX_RESPONSE_BLOCK_COUNT)
+        .take_while(|block| {
+            costs::record_table_accesses(1 + block.body.count_records());
+            total_size += borsh::object_length(block).expect("a block has a size");
+            total_size <= MAX_BLOCKS_SIZE
+        });
+    Some(QueryResponse::Blocks(blocks.cloned().collect()))
+}
+
+pub fn list_groups(chain: &Chain, digest: &Digest, indexes: &[u32]) -> Option<QueryResponse> {
+    let groups = &chain.get_block(digest)?.body.groups;
+    // A repeated index would make the response larger than the block.
+    if !indexes.is_sorted_by(|left, right| left < right) {
+        return None;
+    }
+    costs::record_table_accesses(indexes.len());
+    let groups = indexes.iter().map(|&index| groups.get(index as usize).cloned());
+    groups.collect::<Option<_>>().map(QueryResponse::Groups)
+}
+
+pub fn create_summary(tip: &Tip) -> QueryResponse {
+    costs::record_table_accesses(tip.ledger.count_logs());
+    QueryResponse::Summary(Box::new(tip.create_summary()))
+}
+
+/// Blocks on the disk.
+pub fn read_pages(
+    store: &Store,
+    requests: &[PageRequest],
+) -> qcf_store::Result<Option<QueryResponse>> {
+    if !requests.iter().all(PageRequest::is_valid) {
+        return Ok(None);
+    }
+    let record_count: u64 = requests.iter().map(|request| request.end - request.start).sum();
+    if record_count > MAX_BATCH_RECORD_COUNT {
+        return Ok(None);
+    }
+    costs::record_disk_reads(requests.len(), record_count as usize * RECORD_SIZE);
+    let pages = requests.iter().map(|request| omit_damaged(read_page(store, request)));
+    Ok(pages.collect::<Result<Option<_>, _>>()?.map(QueryResponse::Pages))
+}
+
+/// Blocks on the disk. The reads are those of one page and its proof.
+pub fn read_extent(
+    store: &Store,
+    extent: ExtentId,
+    length: u64,
+) -> qcf_store::Result<Option<QueryResponse>> {
+    costs::record_disk_reads(1, MAX_COPY_SIZE);
+    Ok(store.read_copy(extent, length)?.map(QueryResponse::Extent))
+}

@@ -1,0 +1,7 @@
+//! What waits for a block, from its submission by a client to its dissemination.
+
+pub(super) mod gossip;
+pub(super) mod mempool;
+pub(super) mod nonces;
+pub(super) mod pending_pool;
+pub(super) mod submit;
