@@ -8,7 +8,7 @@ use std::{io, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use qcf_crypto::Digest;
-use qcf_tasks::retry::Backoff;
+use qcf_io::retry::Backoff;
 use tokio::{
     net::TcpListener,
     sync::{mpsc, watch},
@@ -85,7 +85,7 @@ impl Connections {
         let mut backoff = Backoff::new(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
         loop {
             let connect = async {
-                let stream = qcf_dial::connect_endpoint(&self.addresses[peer]).await?;
+                let stream = qcf_io::dial::connect_endpoint(&self.addresses[peer]).await?;
                 Channel::dial(stream, &self.identity, &self.identity_keys[peer]).await
             };
             if let Ok(Ok(channel)) = timeout(HANDSHAKE_TIMEOUT, connect).await

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use qcf_files::DocumentError;
+use qcf_io::files::DocumentError;
 use qcf_protocol::VerifyError;
 
 use crate::progress::Progress;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use qcf_crypto::ed25519;
-use qcf_files::{
+use qcf_io::files::{
     read_document, read_network_file, sync_parent, verify_network_file, write_atomically,
 };
 use qcf_protocol::Network;

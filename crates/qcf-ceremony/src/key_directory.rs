@@ -18,7 +18,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, multisig};
-use qcf_files::write_atomically;
+use qcf_io::files::write_atomically;
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
 use qcf_store::is_media_error;
 use zeroize::Zeroizing;

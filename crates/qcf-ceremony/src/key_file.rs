@@ -9,7 +9,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_parts;
-use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_bytes, sync_parent, write_atomically};
+use qcf_io::files::{MAX_SETTINGS_FILE_SIZE, read_bytes, sync_parent, write_atomically};
 use qcf_store::is_media_error;
 use zeroize::Zeroizing;
 

@@ -4,10 +4,14 @@
 //! The greeting is part of the listener's first TLS flight, so it costs no round trip. Both ends
 //! bound every buffer, and no error or log line contains a remote address.
 
+#[cfg(feature = "service")]
+pub mod admin;
 mod body;
 mod budget;
 mod connection;
 mod descriptors;
+#[cfg(feature = "service")]
+pub mod gateway;
 mod greeting;
 mod idle;
 mod listener;

@@ -17,7 +17,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Connects to `address`, which has the form `host:port`.
 pub async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
-    let stream = qcf_dial::connect_endpoint(address).await?;
+    let stream = qcf_io::dial::connect_endpoint(address).await?;
     configure_stream(&stream)?;
     Ok(stream)
 }

@@ -175,7 +175,7 @@ fn encode_sequence(parts: [&[u8]; 2]) -> Option<Vec<u8>> {
 
 fn load_certificates(ca_file: Option<&Path>) -> io::Result<Vec<CertificateDer<'static>>> {
     Ok(match ca_file {
-        Some(path) => qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+        Some(path) => qcf_io::files::read_text_file(path, qcf_io::files::MAX_SETTINGS_FILE_SIZE)
             .and_then(|text| {
                 CertificateDer::pem_slice_iter(text.as_bytes())
                     .collect::<Result<_, _>>()

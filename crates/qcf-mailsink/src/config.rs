@@ -51,7 +51,7 @@ impl SinkConfig {
 
     pub fn load(path: &Path) -> Result<Self, SinkError> {
         let describe = |cause: String| SinkError::Config { path: path.to_owned(), cause };
-        let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+        let text = qcf_io::files::read_text_file(path, qcf_io::files::MAX_SETTINGS_FILE_SIZE)
             .map_err(|error| describe(error.to_string()))?;
         let mut config: Self =
             toml::from_str(&text).map_err(|error| describe(error.to_string()))?;

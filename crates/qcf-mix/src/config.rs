@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use qcf_ceremony::{KeyDirectory, load_network, save_network};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
+use qcf_io::files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
 use qcf_net::core::Timing;
 use qcf_protocol::{MixDescriptor, Network};
 use serde::{Deserialize, Serialize};

@@ -4,4 +4,4 @@
 pub mod core;
 pub mod transport;
 
-pub use qcf_tasks::{blocking, retry};
+pub use qcf_io::{blocking, retry};

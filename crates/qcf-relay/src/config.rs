@@ -53,7 +53,7 @@ impl RelayConfig {
 
     /// Reads and validates `path`. Relative paths in it are relative to its directory.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+        let text = qcf_io::files::read_text_file(path, qcf_io::files::MAX_SETTINGS_FILE_SIZE)
             .with_context(|| format!("cannot read the configuration file {}", path.display()))?;
         Self::parse(&text, path.parent().unwrap_or(Path::new("")))
             .with_context(|| format!("invalid configuration file {}", path.display()))

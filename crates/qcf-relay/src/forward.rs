@@ -11,6 +11,7 @@ use qcf_channel::{
     StatusCode,
 };
 use qcf_crypto::ed25519;
+use qcf_io::retry::draw_poisson_interval;
 use qcf_protocol::{
     EpochRange, Network, codec,
     oblivious::{
@@ -19,7 +20,6 @@ use qcf_protocol::{
     },
     version::{RELEASE, WIRE_VERSION},
 };
-use qcf_tasks::retry::draw_poisson_interval;
 use tokio::{
     sync::watch,
     time::{sleep, timeout},

@@ -14,13 +14,13 @@ pub fn create_key_file(path: &Path) -> anyhow::Result<PublicKey> {
     let key = SigningKey::generate(&mut rand::rng());
     let seed = Zeroizing::new(hex::encode(key.to_bytes().as_slice()));
     let text = Zeroizing::new([VERSION_LINE, "\n", &seed, "\n"].concat());
-    qcf_files::create_atomically(path, text.as_bytes(), 0o600)
+    qcf_io::files::create_atomically(path, text.as_bytes(), 0o600)
         .with_context(|| format!("cannot create the relay key file {}", path.display()))?;
     Ok(key.get_public_key())
 }
 
 pub fn load_key_file(path: &Path) -> anyhow::Result<SigningKey> {
-    let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+    let text = qcf_io::files::read_text_file(path, qcf_io::files::MAX_SETTINGS_FILE_SIZE)
         .with_context(|| format!("cannot read the relay key file {}", path.display()))?;
     let mut seed = Zeroizing::new([0; 32]);
     text.strip_prefix(VERSION_LINE)

@@ -128,5 +128,5 @@ async fn serve_admin(
         serde_json::to_value(forwarder.get_status(channel.get_status()))
             .expect("every field has a JSON form")
     };
-    Ok(qcf_admin::serve(listener, "qcf_relay", get_status).await)
+    Ok(qcf_channel::admin::serve(listener, "qcf_relay", get_status).await)
 }

@@ -10,8 +10,8 @@ use std::{
 
 use anyhow::Context;
 use qcf_crypto::ed25519;
+use qcf_io::blocking::run_blocking;
 use qcf_protocol::{EpochTransition, Network};
-use qcf_tasks::blocking::run_blocking;
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
@@ -193,14 +193,14 @@ impl RosterFollower {
     async fn save_state(&self) -> std::io::Result<()> {
         let (path, network) = (self.state_file.clone(), self.get_network());
         run_blocking(move || {
-            qcf_files::write_atomically(&path, network.to_toml().as_bytes(), 0o600)
+            qcf_io::files::write_atomically(&path, network.to_toml().as_bytes(), 0o600)
         })
         .await
     }
 }
 
 fn read_network(path: &Path) -> anyhow::Result<Network> {
-    let text = qcf_files::read_text_file(path, qcf_protocol::constants::MAX_FILE_SIZE)
+    let text = qcf_io::files::read_text_file(path, qcf_protocol::constants::MAX_FILE_SIZE)
         .with_context(|| format!("cannot read the network file {}", path.display()))?;
     Network::parse(&text).with_context(|| format!("invalid network file {}", path.display()))
 }

@@ -65,7 +65,7 @@ pub async fn serve(
         };
         serde_json::to_value(status).expect("every field has a JSON form")
     };
-    qcf_admin::serve(listener, "qcf", get_status).await
+    qcf_channel::admin::serve(listener, "qcf", get_status).await
 }
 
 fn describe_tip(tip: &Tip) -> TipStatus {

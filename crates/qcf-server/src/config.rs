@@ -76,7 +76,7 @@ impl ServerConfig {
     /// Reads and validates `path`. Relative paths in it are relative to its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let read_error = |source| ConfigError::Read { path: path.into(), source };
-        let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE)
+        let text = qcf_io::files::read_text_file(path, qcf_io::files::MAX_SETTINGS_FILE_SIZE)
             .map_err(read_error)?;
         let absolute_path = std::path::absolute(path).map_err(read_error)?;
         Self::parse(&text, absolute_path.parent().unwrap_or(Path::new("/")))

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use anyhow::Context;
-pub use qcf_tasks::panics::exit_on_panic;
+pub use qcf_io::panics::exit_on_panic;
 
 /// Well below the 10 s after which tokio ends an idle blocking thread.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);

@@ -20,6 +20,6 @@ pub use ledger::{Executed, Executor, InitialLogs, Ledger, execute_block, hash_gr
 pub use process::run;
 #[cfg(feature = "fault-injection")]
 pub use process::run_with_hooks;
-pub use qcf_gateway::Handler;
+pub use qcf_channel::gateway::Handler;
 pub use replica::{ReplicaHandle, State, Status, Tip};
 pub use service::Service;

@@ -178,12 +178,12 @@ async fn serve_clients(
         Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),
         &replica,
     );
-    let gateway = qcf_gateway::serve_limited(
+    let gateway = qcf_channel::gateway::serve_limited(
         gateway_listener,
         identity,
         handler,
         config.get_round_trip(),
-        qcf_gateway::KEY_LIFETIME,
+        qcf_channel::gateway::KEY_LIFETIME,
         limits.gateway_connection_count,
     );
     let is_cover_failing = Arc::default();

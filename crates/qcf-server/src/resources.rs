@@ -42,7 +42,7 @@ impl ConnectionLimits {
     pub fn allocate(config: &ServerConfig) -> anyhow::Result<Self> {
         let reserved_count = qcf_consensus::p2p::get_max_descriptor_count(MAX_SERVER_COUNT)
             + FILE_DESCRIPTOR_COUNT
-            + qcf_admin::MAX_CONNECTION_COUNT
+            + qcf_channel::admin::MAX_CONNECTION_COUNT
             + config.mail.smtp.as_ref().map_or(0, |smtp| smtp.max_connections);
         Ok(Self::divide(get_spare_descriptor_count(reserved_count)?, config.mail.intake.is_some()))
     }
@@ -65,7 +65,7 @@ impl ConnectionLimits {
         let registrar_count = DESCRIPTORS_PER_LOOKUP * registrar.verification_count
             + (1 + DESCRIPTORS_PER_LOOKUP) * registrar.intake_connection_count;
         let gateway_connection_count =
-            qcf_gateway::MAX_CONNECTION_COUNT.min(spare_count - registrar_count);
+            qcf_channel::gateway::MAX_CONNECTION_COUNT.min(spare_count - registrar_count);
         Self { gateway_connection_count, registrar }
     }
 }

@@ -178,7 +178,7 @@ pub fn describe_health(health: &NetworkHealth) -> String {
 /// Fails, with the cause, for a new passphrase that could not be typed at the prompt, which drops
 /// control characters.
 pub fn check_passphrase_characters(passphrase: &str) -> anyhow::Result<()> {
-    qcf_files::check_text(passphrase)?;
+    qcf_io::files::check_text(passphrase)?;
     Ok(qcf_client::check_new_passphrase(passphrase)?)
 }
 

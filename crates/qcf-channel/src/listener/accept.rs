@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use qcf_tasks::panics::catch_future_panic;
+use qcf_io::panics::catch_future_panic;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::{AbortHandle, Id, JoinError, JoinSet},

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use h2::RecvStream;
 use http::{Method, Request, StatusCode};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_tasks::panics::catch_future_panic;
+use qcf_io::panics::catch_future_panic;
 use serde::Serialize;
 use tokio::{
     io::Interest,

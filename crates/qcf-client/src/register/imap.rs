@@ -139,7 +139,7 @@ async fn dial_server(config: &ImapConfig, route: &Route) -> io::Result<TcpStream
             result => return result.map_err(io::Error::other),
         }
     }
-    qcf_dial::connect_host(host, *port).await
+    qcf_io::dial::connect_host(host, *port).await
 }
 
 #[cfg(test)]

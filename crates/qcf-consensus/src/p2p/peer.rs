@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qcf_tasks::retry::Backoff;
+use qcf_io::retry::Backoff;
 use tokio::{
     sync::{Notify, mpsc},
     time::{Instant, sleep, sleep_until},

@@ -72,7 +72,7 @@ impl Upgrader {
         address: &str,
     ) -> Result<Connection, ConnectionError> {
         let key = to_engine_key(key).ok_or(ConnectionError::UnacceptablePeer)?;
-        let stream = timeout(DIAL_TIMEOUT, qcf_dial::connect_endpoint(address)).await??;
+        let stream = timeout(DIAL_TIMEOUT, qcf_io::dial::connect_endpoint(address)).await??;
         let (reader, writer) = split_socket(stream, Vec::new())?;
         let (inner, context) = (self.inner.clone(), self.context.child("dial"));
         let upgrade = inner.dial(context, &self.namespace, MAX_FRAME_SIZE, key, reader, writer);

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use qcf_tasks::retry::Backoff;
+use qcf_io::retry::Backoff;
 use serde::{Deserialize, Serialize};
 
 use super::SmtpConfigError;

@@ -72,7 +72,7 @@ impl Connector {
     }
 
     async fn run_handshake(&self, on_greeting: impl FnOnce()) -> Result<Connection, SendError> {
-        let socket = qcf_dial::connect_host(&self.host, self.port).await?;
+        let socket = qcf_io::dial::connect_host(&self.host, self.port).await?;
         socket.set_nodelay(true)?;
         let mut session = create_session(Box::new(socket));
         if let Some(tls) = &self.implicit_tls {
@@ -250,9 +250,11 @@ fn load_login(config: &SmtpConfig) -> Result<Option<(String, Zeroizing<String>)>
             Err(SmtpConfigError::Invalid("username requires tls, or the password would be exposed"))
         }
         (Some(username), Some(path)) => {
-            let text = qcf_files::read_text_file(path, qcf_files::MAX_SETTINGS_FILE_SIZE).map_err(
-                |cause| SmtpConfigError::File { path: path.display().to_string(), cause },
-            )?;
+            let text = qcf_io::files::read_text_file(path, qcf_io::files::MAX_SETTINGS_FILE_SIZE)
+                .map_err(|cause| SmtpConfigError::File {
+                path: path.display().to_string(),
+                cause,
+            })?;
             let password = text.lines().next().unwrap_or_default();
             Ok(Some((username.clone(), Zeroizing::new(password.to_owned()))))
         }

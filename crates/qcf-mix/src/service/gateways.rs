@@ -178,7 +178,7 @@ async fn open_session(
 mod tests {
     use std::io::ErrorKind;
 
-    use qcf_gateway::{Handler, KEY_LIFETIME};
+    use qcf_channel::gateway::{Handler, KEY_LIFETIME};
     use qcf_protocol::testing::create_mix_key;
     use tokio::{
         io::copy_bidirectional,
@@ -206,7 +206,13 @@ mod tests {
         let (target, address) = (listener.local_addr().unwrap(), proxy.local_addr().unwrap());
         let (key, handler) = (create_mix_key(0), Arc::new(SilentHandler(Notify::new())));
         let (public_key, round_trip) = (key.get_public_key(), Duration::from_millis(100));
-        tokio::spawn(qcf_gateway::serve(listener, key, handler.clone(), round_trip, KEY_LIFETIME));
+        tokio::spawn(qcf_channel::gateway::serve(
+            listener,
+            key,
+            handler.clone(),
+            round_trip,
+            KEY_LIFETIME,
+        ));
         let forward_connection = async || {
             let (mut near, _) = proxy.accept().await?;
             copy_bidirectional(&mut near, &mut TcpStream::connect(target).await?).await

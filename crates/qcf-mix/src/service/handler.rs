@@ -11,8 +11,8 @@ use std::{
 use async_trait::async_trait;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use qcf_channel::gateway::Handler;
 use qcf_crypto::ed25519::PublicKey;
-use qcf_gateway::Handler;
 use qcf_protocol::{
     Rejection, Request, Response, Slot,
     envelope::{

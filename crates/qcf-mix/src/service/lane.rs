@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
+use qcf_io::panics::catch_panic;
 use qcf_protocol::envelope::MixRejection;
-use qcf_tasks::panics::catch_panic;
 use tokio::sync::oneshot;
 
 type Job = Box<dyn FnOnce() + Send>;

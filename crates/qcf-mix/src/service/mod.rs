@@ -24,8 +24,8 @@ use std::{
 
 use anyhow::{Context, anyhow, bail};
 use parking_lot::Mutex;
+use qcf_channel::gateway::Handler;
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
-use qcf_gateway::Handler;
 use qcf_net::{
     blocking::run_blocking,
     core::{Core, Timing},
@@ -94,7 +94,7 @@ impl Mix {
         let directory = &config.data_directory;
         let core = create_core(&config, network);
         (DirBuilder::new().recursive(true).mode(0o700).create(directory))
-            .and_then(|()| qcf_files::sync_parent(directory))
+            .and_then(|()| qcf_io::files::sync_parent(directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let network = core.get_network();
         let open_roles = || {
@@ -167,15 +167,17 @@ impl Mix {
         tracing::info!(%address, %key, version, "mix started");
         let round_trip = service.core.get_timing().round_trip;
         let handler = wrap_handler(Arc::new(service.clone()));
-        let gateway = qcf_gateway::serve_limited(
+        let gateway = qcf_channel::gateway::serve_limited(
             listener,
             identity_key,
             handler,
             round_trip,
-            qcf_gateway::KEY_LIFETIME,
+            qcf_channel::gateway::KEY_LIFETIME,
             max_connections,
         );
-        let admin = qcf_admin::serve(admin_listener, "qcf_mix", move || status_source.get_status());
+        let admin = qcf_channel::admin::serve(admin_listener, "qcf_mix", move || {
+            status_source.get_status()
+        });
         let on_outage_end = || service.submitter.reset_uplink();
         tokio::select! {
             cause = service.storage_failure.wait() => Err(anyhow!("{cause}")),
@@ -255,10 +257,10 @@ fn get_connection_limit(network: &Network) -> anyhow::Result<usize> {
         + MAX_SERVER_COUNT
         + MAX_MIX_COUNT * (deliveries::CONNECTION_COUNT as usize + 1)
         + network.get_relays().len()
-        + qcf_admin::MAX_CONNECTION_COUNT;
+        + qcf_channel::admin::MAX_CONNECTION_COUNT;
     let spare_count = qcf_channel::get_spare_descriptor_count(reserved_count)?;
-    let max_connections = qcf_gateway::MAX_CONNECTION_COUNT.min(spare_count);
-    if max_connections < qcf_gateway::MAX_CONNECTION_COUNT {
+    let max_connections = qcf_channel::gateway::MAX_CONNECTION_COUNT.min(spare_count);
+    if max_connections < qcf_channel::gateway::MAX_CONNECTION_COUNT {
         tracing::warn!(
             max_connections,
             "the limit of open files is low; accepting fewer connections"

@@ -16,8 +16,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
+use qcf_channel::gateway::Handler;
 use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES};
-use qcf_gateway::Handler;
 use qcf_net::transport::{
     ErrorKind, OperationContext, Pooling, RelayTransport, Transport, TransportError,
     TransportStream,
@@ -126,7 +126,7 @@ impl Cluster {
             relays,
             relay_configs,
             relay_entries,
-            key_lifetime: qcf_gateway::KEY_LIFETIME,
+            key_lifetime: qcf_channel::gateway::KEY_LIFETIME,
             _directory: directory,
         }
     }
@@ -139,8 +139,9 @@ impl Cluster {
     pub fn start_gateway(&mut self, index: usize) {
         let (key, handler) = (self.keys.servers[index].identity_key.clone(), self.script.clone());
         let key_lifetime = self.key_lifetime;
-        self.gateways[index]
-            .start(|listener| qcf_gateway::serve(listener, key, handler, ROUND_TRIP, key_lifetime));
+        self.gateways[index].start(|listener| {
+            qcf_channel::gateway::serve(listener, key, handler, ROUND_TRIP, key_lifetime)
+        });
     }
 
     pub fn start_relay(&mut self, index: usize) {

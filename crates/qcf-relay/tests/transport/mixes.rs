@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use qcf_channel::gateway::KEY_LIFETIME;
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
-use qcf_gateway::KEY_LIFETIME;
 use qcf_net::transport::{ErrorKind, Pooling, Transport};
 use qcf_protocol::{MixDescriptor, Network, Request, SlotSettings};
 
@@ -24,7 +24,9 @@ fn start_mix(relay_count: usize) -> (Cluster, Node, PublicKey) {
     network_file.set_file_name("mixes.toml");
     fs::write(network_file, Network::new(genesis, Vec::new()).unwrap().to_toml()).unwrap();
     let handler = cluster.script.clone();
-    mix.start(|listener| qcf_gateway::serve(listener, key, handler, ROUND_TRIP, KEY_LIFETIME));
+    mix.start(|listener| {
+        qcf_channel::gateway::serve(listener, key, handler, ROUND_TRIP, KEY_LIFETIME)
+    });
     (0..relay_count).for_each(|index| cluster.start_relay(index));
     (cluster, mix, identity_key)
 }

@@ -29,12 +29,12 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     new_server.gateway_address = replacement.get_address().to_string();
     let (new_server, old_server) = (new_server.clone(), cluster.get_server(3));
     replacement.start(|listener| {
-        qcf_gateway::serve(
+        qcf_channel::gateway::serve(
             listener,
             key,
             cluster.script.clone(),
             ROUND_TRIP,
-            qcf_gateway::KEY_LIFETIME,
+            qcf_channel::gateway::KEY_LIFETIME,
         )
     });
 
@@ -92,7 +92,13 @@ async fn offline_relay_and_founding_file_follow_200_epochs_to_a_wholly_new_roste
             server.gateway_address = gateway.get_address().to_string();
             let script = cluster.script.clone();
             gateway.start(|listener| {
-                qcf_gateway::serve(listener, key, script, ROUND_TRIP, qcf_gateway::KEY_LIFETIME)
+                qcf_channel::gateway::serve(
+                    listener,
+                    key,
+                    script,
+                    ROUND_TRIP,
+                    qcf_channel::gateway::KEY_LIFETIME,
+                )
             });
         }
         (header.epoch, header.config_digest) = (epoch - 1, config.compute_digest());

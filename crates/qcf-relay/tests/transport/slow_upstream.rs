@@ -10,8 +10,8 @@ use std::{
     time::Duration,
 };
 
+use qcf_channel::gateway::KEY_LIFETIME;
 use qcf_crypto::ed25519::SigningKey;
-use qcf_gateway::KEY_LIFETIME;
 use qcf_protocol::{MixDescriptor, Network, SlotSettings};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -69,7 +69,9 @@ async fn relay_fetches_no_padding_from_a_mix_and_stops_fetching_it_over_a_slow_l
     let network = Network::new(genesis, Vec::new()).unwrap();
     fs::write(&cluster.relay_configs[0].network_file, network.to_toml()).unwrap();
     let handler = cluster.script.clone();
-    mix.start(|listener| qcf_gateway::serve(listener, key, handler, ROUND_TRIP, KEY_LIFETIME));
+    mix.start(|listener| {
+        qcf_channel::gateway::serve(listener, key, handler, ROUND_TRIP, KEY_LIFETIME)
+    });
     cluster.start_all();
 
     wait_until("the padding has begun", async || server_byte_count.load(SeqCst) > 20_000).await;

@@ -8,7 +8,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_gateway::SlowLane;
+use qcf_channel::gateway::SlowLane;
+use qcf_io::panics::catch_future_panic;
 use qcf_mail::{
     attestation::{prepend_attestations, split_attestations},
     dkim::VerifiedProof,
@@ -19,7 +20,6 @@ use qcf_protocol::{
     Address, Network,
     registration::{Claim, ProofError, Refusal, RegistrationResponse},
 };
-use qcf_tasks::panics::catch_future_panic;
 use tokio::net::TcpListener;
 
 use super::{IntakeConfig, Registrar, expiring_map::ExpiringMap};

@@ -17,13 +17,13 @@ use std::sync::{
 
 use qcf_ceremony::RosterKeys;
 use qcf_crypto::{ed25519, multisig};
+use qcf_io::panics::catch_future_panic;
 use qcf_mail::outbound::{MailQueue, QueueStatistics, SmtpConfigError};
 use qcf_net::core::CertificateCache;
 use qcf_protocol::{
     Network, Rejection, Response, ServerIndex,
     registration::{Claim, Refusal, RegistrationRequest, RegistrationResponse, Step, to_seconds},
 };
-use qcf_tasks::panics::catch_future_panic;
 
 pub use self::config::{IntakeConfig, MailConfig};
 pub(crate) use self::shares::issue_probe_share;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use qcf_io::panics::catch_panic;
 use qcf_protocol::Rejection;
-use qcf_tasks::panics::catch_panic;
 use tokio::sync::{Semaphore, oneshot};
 
 /// About a second of share requests on two cores. Further requests are shed.

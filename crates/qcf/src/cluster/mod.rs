@@ -30,7 +30,7 @@ mod topology;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
+use qcf_io::files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
 use qcf_protocol::codec::parse_toml_of_versions;
 use qcf_server::config::ServerConfig;
 use serde::{Deserialize, Serialize};

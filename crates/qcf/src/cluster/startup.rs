@@ -125,7 +125,7 @@ impl Cluster {
         wait_for_all("Generating the master key", &self.list_servers(), &mut observe, || {
             Ok(paths.iter().map(|path| path.exists()).collect())
         })?;
-        qcf_files::write_atomically(&client_file, &fs::read(&paths[0])?, 0o644)
+        qcf_io::files::write_atomically(&client_file, &fs::read(&paths[0])?, 0o644)
             .with_context(|| format!("cannot write {}", client_file.display()))
     }
 

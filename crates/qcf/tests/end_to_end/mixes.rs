@@ -9,9 +9,9 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use qcf::cluster::{ClusterSpec, kill_processes};
+use qcf_channel::gateway::Handler;
 use qcf_client::core::{Collection, Core, SlotSearch, solve_work};
 use qcf_crypto::{ed25519::SigningKey, ibe::Ephemeral};
-use qcf_gateway::Handler;
 use qcf_mix::Mix;
 use qcf_protocol::{
     LogId, Network, Record, Request, Response, Slot,

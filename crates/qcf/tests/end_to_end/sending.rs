@@ -10,6 +10,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use qcf_channel::gateway::Handler;
 use qcf_client::{
     ClaimedDraft, Client, Core, Digest, Draft, Network, Outcome, Recipient,
     core::Timing,
@@ -19,7 +20,6 @@ use qcf_client::{
     },
 };
 use qcf_crypto::ed25519;
-use qcf_gateway::Handler;
 use qcf_mix::Mix;
 use qcf_protocol::{
     Descriptor, EpochRange, Request, Response,

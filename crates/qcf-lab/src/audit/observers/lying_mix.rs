@@ -11,9 +11,9 @@ use async_trait::async_trait;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use qcf::runtime::get_unix_time_ms;
+use qcf_channel::gateway::{Handler, KEY_LIFETIME};
 use qcf_client::Core;
 use qcf_crypto::{Digest, ed25519::SigningKey};
-use qcf_gateway::{Handler, KEY_LIFETIME};
 use qcf_mix::Submitter;
 use qcf_protocol::{
     RecordGroup, Rejection, Request, Response, Slot,
@@ -83,7 +83,8 @@ impl LyingMix {
         });
         let (listener, handler) =
             (qcf_channel::bind_listener(config.listen)?, Arc::new(LyingHandler(mix.clone())));
-        let serve = qcf_gateway::serve(listener, identity_key, handler, round_trip, KEY_LIFETIME);
+        let serve =
+            qcf_channel::gateway::serve(listener, identity_key, handler, round_trip, KEY_LIFETIME);
         Ok((mix, JoinSet::from_iter([serve])))
     }
 

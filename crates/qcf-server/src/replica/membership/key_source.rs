@@ -3,7 +3,7 @@
 use anyhow::Context;
 use qcf_ceremony::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_files::{sync_parent, write_atomically};
+use qcf_io::files::{sync_parent, write_atomically};
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
 
 /// In the vote journal's directory. It holds a height in decimal, and [`MARKED_SUFFIX`] if that applies.

@@ -27,7 +27,6 @@ use super::{
     Status,
     time::{RoundTrips, Time, to_ms},
 };
-use costs;
 use messages::{Query, QueryKind, QueryResponse, RecoveryMessage, encode_message};
 
 /// After this long, the response to a query of the event loop counts as unsolicited.

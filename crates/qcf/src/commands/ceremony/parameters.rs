@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use qcf_files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
+use qcf_io::files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
 use qcf_protocol::{
     Address, Layout, MixDescriptor, Parameters, SlotSettings, address::canonicalize_domain,
 };

@@ -58,8 +58,8 @@ pub struct ClientArguments {
 impl ProfileArguments {
     pub fn load_network(&self) -> Result<Network, CommandError> {
         let path = self.get_network_file()?;
-        qcf_files::read_network_file(path)
-            .and_then(|file| qcf_files::verify_network_file(path, file, Vec::new()))
+        qcf_io::files::read_network_file(path)
+            .and_then(|file| qcf_io::files::verify_network_file(path, file, Vec::new()))
             .context(NETWORK_FILE_ERROR)
             .or_bad_input()
     }
@@ -67,11 +67,12 @@ impl ProfileArguments {
     /// Verifies only those transitions of the network file that are new to the profile.
     fn open_network_and_profile(&self) -> Result<(Network, Profile), CommandError> {
         let path = self.get_network_file()?;
-        let file = qcf_files::read_network_file(path).context(NETWORK_FILE_ERROR).or_bad_input()?;
+        let file =
+            qcf_io::files::read_network_file(path).context(NETWORK_FILE_ERROR).or_bad_input()?;
         let profile = self.unlock_profile()?;
         let transitions =
             profile.list_verified_transitions(file.get_claimed_id()).map_err(convert_error)?;
-        let network = qcf_files::verify_network_file(path, file, transitions);
+        let network = qcf_io::files::verify_network_file(path, file, transitions);
         Ok((network.context(NETWORK_FILE_ERROR).or_bad_input()?, profile))
     }
 

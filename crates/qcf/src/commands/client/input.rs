@@ -110,7 +110,7 @@ pub fn read_codename(file: Option<&Path>) -> Result<Zeroizing<String>, CommandEr
         return prompt_codename().or_bad_input();
     };
     File::open(path)
-        .and_then(|file| qcf_files::read_utf8(file, MAX_PASSPHRASE_FILE_SIZE))
+        .and_then(|file| qcf_io::files::read_utf8(file, MAX_PASSPHRASE_FILE_SIZE))
         .with_context(|| format!("cannot read the codename file {}", path.display()))
         .or_bad_input()
 }
@@ -127,7 +127,7 @@ fn prompt_codename() -> anyhow::Result<Zeroizing<String>> {
 
 /// Reads text without the final line break that an editor or `echo` adds.
 pub fn read_note_text(source: impl Read, max_size: usize) -> io::Result<Zeroizing<String>> {
-    let text = qcf_files::read_text(source, max_size)?;
+    let text = qcf_io::files::read_text(source, max_size)?;
     let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(&text);
     Ok(Zeroizing::new(text.to_owned()))
 }
@@ -135,7 +135,7 @@ pub fn read_note_text(source: impl Read, max_size: usize) -> io::Result<Zeroizin
 /// Spaces in the last line that is not blank belong to the passphrase. Control characters are
 /// refused only in a new passphrase, since a profile of release 0.1 may be locked with some.
 fn read_passphrase_file(path: &Path) -> anyhow::Result<Zeroizing<String>> {
-    let mut text = qcf_files::read_utf8(File::open(path)?, MAX_PASSPHRASE_FILE_SIZE)?;
+    let mut text = qcf_io::files::read_utf8(File::open(path)?, MAX_PASSPHRASE_FILE_SIZE)?;
     let visible_length = text.trim_end().len();
     ensure!(visible_length > 0, "it is empty");
     if let Some(offset) = text[visible_length..].find(['\r', '\n']) {

@@ -47,7 +47,7 @@ pub fn run(command: Command) -> CommandResult {
 /// Checks that [`write_receipt`] can create `path`, and creates nothing.
 pub fn check_receipt_path(path: &Path) -> Result<(), CommandError> {
     check_file_type(path)
-        .and_then(|()| Ok(qcf_files::check_parent_is_writable(path)?))
+        .and_then(|()| Ok(qcf_io::files::check_parent_is_writable(path)?))
         .with_context(|| describe_write_failure(path))
         .or_bad_input()
 }
@@ -56,7 +56,7 @@ pub fn check_receipt_path(path: &Path) -> Result<(), CommandError> {
 pub fn write_receipt(path: &Path, receipt: &Receipt, network: &Network) -> anyhow::Result<()> {
     let bytes = receipt.to_file(network).encode();
     check_file_type(path)
-        .and_then(|()| Ok(qcf_files::write_atomically(path, &bytes, 0o600)?))
+        .and_then(|()| Ok(qcf_io::files::write_atomically(path, &bytes, 0o600)?))
         .with_context(|| describe_write_failure(path))
 }
 
@@ -78,7 +78,7 @@ fn verify_file(path: &Path, network: &Network) -> CommandResult {
         })
         .with_context(|| format!("cannot read the receipt {}", path.display()))
         .or_bad_input()?;
-    let receipt = qcf_files::read_bytes(file, MAX_FILE_SIZE)
+    let receipt = qcf_io::files::read_bytes(file, MAX_FILE_SIZE)
         .map_err(anyhow::Error::from)
         .and_then(|bytes| Ok(ReceiptFile::decode(&bytes)?.verify(network)?));
     match receipt {

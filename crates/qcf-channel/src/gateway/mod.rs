@@ -10,6 +10,9 @@ use std::{
     time::Duration,
 };
 
+use crate::{
+    HttpResponse, Limits, MAX_FRAME_BYTES, Reservation, Responder, Segment, Service, StatusCode,
+};
 use async_trait::async_trait;
 use backlog::WaitingSends;
 use bytes::Bytes;
@@ -18,9 +21,6 @@ use futures::{
     stream::{self, BoxStream},
 };
 use keys::KeyRing;
-use qcf_channel::{
-    HttpResponse, Limits, MAX_FRAME_BYTES, Reservation, Responder, Segment, Service, StatusCode,
-};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     ReadChunk, ReadRequest, Rejection, Request, Response, codec,
@@ -98,7 +98,7 @@ pub async fn serve_limited(
         dispatcher: Dispatcher { sends: Arc::new(sends), handler },
     });
     tokio::select! {
-        result = qcf_channel::serve(listener, &identity_key, limits, gateway.clone()) => match result? {},
+        result = crate::serve(listener, &identity_key, limits, gateway.clone()) => match result? {},
         never = gateway.keys.rotate_keys(&identity_key, key_lifetime) => match never {},
     }
 }

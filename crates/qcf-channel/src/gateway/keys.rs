@@ -61,7 +61,7 @@ mod tests {
     use qcf_protocol::Request;
 
     use super::*;
-    use crate::KEY_LIFETIME;
+    use crate::gateway::KEY_LIFETIME;
 
     #[tokio::test(start_paused = true)]
     async fn replaced_key_opens_requests_during_the_overlap_and_is_then_erased() {

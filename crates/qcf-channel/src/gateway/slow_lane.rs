@@ -4,7 +4,7 @@
 
 use std::{io, sync::Arc};
 
-use qcf_tasks::panics::catch_future_panic;
+use qcf_io::panics::catch_future_panic;
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Semaphore,

@@ -5,9 +5,9 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use qcf_channel::gateway::Handler;
 use qcf_channel::{Connection, ConnectionOptions, StatusCode, bind_listener};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_gateway::Handler;
 use qcf_protocol::{
     Address, Change, Digest, GroupSubmission, LogId, MailboxQuery, Parameters, Proposal, Record,
     RecordGroup, Rejection, Request, Response,
@@ -45,12 +45,12 @@ async fn flood_of_changes_is_shed_and_delays_no_other_request() {
         let (public_key, handler) =
             (key.get_public_key(), Arc::new(BlockingHandler(receiver.into())));
         let round_trip = Duration::from_millis(100);
-        tokio::spawn(qcf_gateway::serve(
+        tokio::spawn(qcf_channel::gateway::serve(
             listener,
             key,
             handler,
             round_trip,
-            qcf_gateway::KEY_LIFETIME,
+            qcf_channel::gateway::KEY_LIFETIME,
         ));
         let stream = TcpStream::connect(address).await.unwrap();
         let connection = Connection::establish(stream, &public_key, OPTIONS).await.unwrap();
@@ -89,12 +89,18 @@ impl Handler for PanickingHandler {
 /// The hook would end this test's process, and so fail it.
 #[tokio::test]
 async fn panic_in_a_request_of_either_lane_fails_only_that_request() {
-    qcf_tasks::panics::exit_on_panic();
+    qcf_io::panics::exit_on_panic();
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let (address, key) = (listener.local_addr().unwrap(), SigningKey::from_bytes(&[1; 32]));
     let (public_key, round_trip) = (key.get_public_key(), Duration::from_millis(100));
     let handler = Arc::new(PanickingHandler);
-    tokio::spawn(qcf_gateway::serve(listener, key, handler, round_trip, qcf_gateway::KEY_LIFETIME));
+    tokio::spawn(qcf_channel::gateway::serve(
+        listener,
+        key,
+        handler,
+        round_trip,
+        qcf_channel::gateway::KEY_LIFETIME,
+    ));
     let stream = TcpStream::connect(address).await.unwrap();
     let connection = Connection::establish(stream, &public_key, OPTIONS).await.unwrap();
     let gateway_key = VerifiedGatewayKey::decode(connection.get_greeting(), &public_key).unwrap();

@@ -8,7 +8,7 @@ use std::{
 use qcf_protocol::{EpochTransition, Network, NetworkFile, constants::MAX_FILE_SIZE};
 use zeroize::Zeroizing;
 
-use crate::read_text_file;
+use super::read_text_file;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DocumentError {
