@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use qcf_consensus::{Channel, votes::decode_vote};
 use qcf_protocol::{Block, VoteSubject};
-
-use crate::{
+use qcf_testing::{
     byzantine::{BlockDraft, TwinLeader, Violation},
     cluster::{Cluster, Setup},
 };

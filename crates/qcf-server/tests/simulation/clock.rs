@@ -1,8 +1,7 @@
 //! Wall clocks that step, or that are wrong from the start.
 
 use futures::FutureExt;
-
-use crate::{
+use qcf_testing::{
     byzantine::WithheldVotes,
     cluster::{Cluster, Setup},
 };

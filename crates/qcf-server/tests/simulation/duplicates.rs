@@ -1,8 +1,7 @@
 //! A client submits the same records to every server.
 
 use futures::{FutureExt, future::try_join_all};
-
-use crate::cluster::{Cluster, Setup};
+use qcf_testing::cluster::{Cluster, Setup};
 
 /// One origin's quota is 6 records with work, so its full queue alone would need 24 blocks. If the queues
 /// drained that slowly, that little work would keep those of all servers full.

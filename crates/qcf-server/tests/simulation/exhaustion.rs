@@ -12,8 +12,7 @@ use qcf_server::replica::messages::{
     CompactBlock, PendingMessage, ProposalMessage, encode_message,
 };
 use qcf_store::fault_injection::PowerLoss;
-
-use crate::{
+use qcf_testing::{
     byzantine::{
         CostlyResponses, Flood,
         FloodKind::{self, *},

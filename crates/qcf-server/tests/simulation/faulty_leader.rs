@@ -13,8 +13,7 @@ use qcf_protocol::{Block, Body, Digest, Header, VoteSubject, constants::MAX_CLOC
 use qcf_server::replica::messages::{
     Query, QueryResponse, RecoveryMessage, decode_message, encode_message,
 };
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     network::Message,
 };

@@ -3,12 +3,11 @@
 use futures::FutureExt;
 use qcf_consensus::{Channel, votes::decode_vote};
 use qcf_protocol::{FreshnessProof, Nonce, VoteSubject};
-use rand::RngExt;
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     network::Conditions,
 };
+use rand::RngExt;
 
 /// One round trip, and the time for the signatures.
 const ATTESTATION_MS: u64 = 120;

@@ -1,60 +1,25 @@
-//! Changes of the roster: the operators' part, and handovers while servers lie or are stopped.
+//! Handovers of the roster while servers lie or are stopped.
 
 use std::collections::BTreeSet;
 
 use borsh::BorshDeserialize;
 use futures::FutureExt;
-use qcf_ceremony::{PendingHandover, Terms};
 use qcf_consensus::{Channel, votes::decode_vote};
-use qcf_protocol::{
-    Change, Header, Roster, VoteSubject,
-    change::readiness::{MemberState, ReadinessMap, ReadinessSubject, check_coverage},
-};
+use qcf_protocol::{Change, Header, VoteSubject, change::readiness::MemberState};
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
 use qcf_store::{BlockLog, fault_injection::PowerLoss};
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
-    exhaustion::get_server_count,
     limits::MAX_STALL_MS,
     network::Message,
+    operators::set_readiness,
+};
+
+use crate::{
+    exhaustion::get_server_count,
     private_checkpoint::is_finalization,
     transfer::{alter_answers, preload_records},
 };
-
-impl Cluster {
-    /// Gives the consent of each member of the new roster, as `qcf change join` does.
-    pub fn give_consents(&self, change: &Change) {
-        let Some(handover) = &change.handover else { return };
-        let terms = Terms {
-            proposal_digest: change.proposal.compute_digest(),
-            epoch: change.proposal.epoch,
-            expiry_ms: u64::MAX,
-        };
-        for member in &handover.roster.members {
-            let server = self.all_members.find_index(&member.descriptor.identity_key).unwrap();
-            let pending = PendingHandover { terms, roster: handover.roster.clone() };
-            self.servers[usize::from(server)].disk.keys.lock().pending = Some(pending);
-        }
-    }
-
-    async fn list_statements(&mut self, server: usize) -> ReadinessMap {
-        let digest = self.clients.change.as_ref().unwrap().proposal.compute_digest();
-        self.get_replica(server).unwrap().list_readiness(digest).await.unwrap()
-    }
-}
-
-/// Keeps the statements that say ready, and returns whether they permit the handover of `change`.
-pub fn set_readiness(change: &mut Change, current: &Roster, mut statements: ReadinessMap) -> bool {
-    let Some(next) = change.handover.as_ref().map(|handover| &handover.roster) else { return true };
-    // Servers pass on statements unverified, so a faulty member's may be forged.
-    let subject = ReadinessSubject::new(change.proposal.compute_digest(), next);
-    statements.retain(|&index, readiness| {
-        readiness.get_deadline_ms().is_some() && subject.verify(next, index, readiness).is_ok()
-    });
-    change.readiness = statements;
-    check_coverage(&change.readiness, current, next).is_ok()
-}
 
 /// Replaces the first f servers while one more sends nothing, so that the new roster has no quorum
 /// without a new server. No page arrives for 5 s, as if the logs were large. With

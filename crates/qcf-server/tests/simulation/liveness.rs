@@ -15,8 +15,7 @@ use qcf_consensus::{
 };
 use qcf_protocol::{Rejection, VoteSubject, testing::START_MS};
 use qcf_server::replica::messages::{ProposalMessage, decode_message, encode_message};
-
-use crate::{
+use qcf_testing::{
     byzantine::decode_proposal_header,
     cluster::{Cluster, Setup},
     limits::MAX_STALL_MS,

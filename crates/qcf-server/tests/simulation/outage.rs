@@ -2,8 +2,7 @@
 
 use qcf_consensus::{Channel, leaders::LeaderSchedule, votes::decode_vote};
 use qcf_protocol::VoteSubject;
-
-use crate::cluster::{Cluster, Setup};
+use qcf_testing::cluster::{Cluster, Setup};
 
 const SERVER_COUNT: usize = 7;
 /// The connections and the status responses, and one tick.

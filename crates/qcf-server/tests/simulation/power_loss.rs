@@ -1,8 +1,7 @@
 //! Every server loses power at once, so no peer can make up for a missing sync.
 
 use qcf_store::fault_injection::PowerLoss;
-
-use crate::cluster::{Cluster, Setup};
+use qcf_testing::cluster::{Cluster, Setup};
 
 #[test]
 fn every_receipt_survives_a_power_loss_everywhere() {

@@ -4,8 +4,7 @@
 use qcf_consensus::{Channel, votes::decode_vote};
 use qcf_protocol::VoteSubject;
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     network::Message,
 };

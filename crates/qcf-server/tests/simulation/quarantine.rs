@@ -3,8 +3,7 @@
 use std::fs;
 
 use qcf_store::fault_injection::PowerLoss;
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     disk::list_tree,
 };

@@ -12,15 +12,14 @@ use std::{
 use parking_lot::Mutex;
 use qcf_consensus::{Dissemination, Tuning, VoteRouting};
 use qcf_store::fault_injection::PowerLoss;
-use rand::{
-    RngExt,
-    seq::{IndexedRandom, SliceRandom},
-};
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     disk::DiskImage,
     network::Conditions,
+};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
 };
 
 const DEFAULT_SEEDS: [Range<u64>; 2] = [0..25, 50_020..50_045];

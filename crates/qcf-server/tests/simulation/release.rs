@@ -1,10 +1,11 @@
 //! An exit releases a large slot while notices arrive, beside servers that lie.
 
-use crate::{
+use qcf_testing::{
     byzantine::{SelectiveGossip, WithheldVotes},
     cluster::{Cluster, Setup},
-    exhaustion::{get_server_count, list_byzantine_servers, settle_cluster},
 };
+
+use crate::exhaustion::{get_server_count, list_byzantine_servers, settle_cluster};
 
 const RECORD_COUNT: usize = 40_000;
 

@@ -14,13 +14,13 @@ use futures::FutureExt;
 use qcf_protocol::{LogId, Nonce, PageRequest, Record, Rejection};
 use qcf_server::replica::{StorageStatus, messages::QueryResponse};
 use qcf_store::{BlockLog, fault_injection::PowerLoss};
-use rand::RngExt;
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     disk::DiskImage,
-    transfer::alter_answers,
 };
+use rand::RngExt;
+
+use crate::transfer::alter_answers;
 
 const PERIOD_FILE: &str = "mailboxes/period-0";
 const INDEX_FILE: &str = "index/segment-0000000000";

@@ -15,8 +15,7 @@ use qcf_server::replica::{
     messages::{ProposalMessage, QueryResponse, RecoveryMessage, decode_message, encode_message},
 };
 use qcf_store::fault_injection::PowerLoss;
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     disk::DiskImage,
     network::{Conditions, Message},

@@ -4,12 +4,12 @@ use qcf_consensus::Channel;
 use qcf_protocol::archive::{self, is_archive};
 use qcf_server::replica::messages::QueryResponse;
 use qcf_store::BlockLog;
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     disk::list_tree,
-    transfer::alter_answers,
 };
+
+use crate::transfer::alter_answers;
 
 const FOLLOWER: usize = 3;
 

@@ -5,15 +5,14 @@ use std::{sync::Arc, time::Duration};
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
 use futures::future::join_all;
 use qcf_crypto::{Digest, work::Work};
-use tokio::sync::oneshot;
-
-use crate::{
+use qcf_testing::{
     byzantine::WithheldVotes,
     cluster::Setup,
     context::ServerContext,
     disk::DiskImage,
     machine::{DiskLatency, Machine},
 };
+use tokio::sync::oneshot;
 
 #[test]
 fn three_busy_tasks_share_two_cores() {

@@ -1,6 +1,6 @@
 //! The timeouts that grew on a slow network, once that network is fast again.
 
-use crate::{
+use qcf_testing::{
     byzantine::WithheldVotes,
     cluster::{Cluster, Setup},
 };

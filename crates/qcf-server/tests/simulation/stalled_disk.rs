@@ -1,8 +1,7 @@
 //! A disk that stops responding under a running server.
 
 use qcf_ceremony::RestoreMark;
-
-use crate::cluster::{Cluster, Setup};
+use qcf_testing::cluster::{Cluster, Setup};
 
 #[test]
 fn a_server_whose_vote_journal_is_stalled_is_not_active_and_votes_again_afterwards() {

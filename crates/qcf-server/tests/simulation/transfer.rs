@@ -14,8 +14,7 @@ use qcf_protocol::{Digest, LogId, Page, PageRequest, Record, constants::MAX_MAIL
 use qcf_server::replica::messages::{
     QueryResponse, RecoveryMessage, decode_message, encode_message,
 };
-
-use crate::{
+use qcf_testing::{
     cluster::{Cluster, Setup},
     disk::DiskImage,
     network::Message,

@@ -10,7 +10,7 @@ use qcf_protocol::{
 use qcf_server::{ReplicaHandle, Tip};
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::{cluster::Cluster, handover::set_readiness, history::History};
+use crate::{cluster::Cluster, history::History, operators::set_readiness};
 
 const SEND_INTERVAL_MS: u64 = 200;
 const REQUEST_TIMEOUT_MS: u64 = 1500;
