@@ -294,7 +294,7 @@ impl Transaction<'_> {
             .scan_entries(&summaries, |it, entry| Some((it.id, entry.message.get_request_id()?)))
         {
             // A damaged reply must not keep a fetch or a deletion from erasing the request's key.
-            Err(ProfileErrorKind::Damaged(_)) if !self.inner.is_autocommit() => Ok(Vec::new()),
+            Err(ProfileErrorKind::Damaged(_)) if !self.is_rolled_back() => Ok(Vec::new()),
             result => result,
         }
     }

@@ -168,7 +168,7 @@ impl Transaction<'_> {
     /// the connection tells them apart; it is fixed while a [`Listing`] holds the profile.
     fn get_lock_id(&self, mark: ReportMark) -> Digest {
         let is_in_memory = self.get_directory().as_os_str().is_empty();
-        let address = is_in_memory.then(|| std::ptr::from_ref(self.inner).addr() as u64);
+        let address = is_in_memory.then(|| self.get_connection_id());
         hash_labeled("qcf-v1-listing-lock", &(address, mark))
     }
 }

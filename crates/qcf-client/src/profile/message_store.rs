@@ -8,14 +8,12 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_profile::{BLOCK_SIZE, Blob, BlockKind, encode};
 use qcf_protocol::Digest;
 use zeroize::Zeroizing;
 
 use super::{
-    InboxEntry, Message, MessageKind, StorageResult, Transaction,
-    blocks::{BLOCK_SIZE, Blob, BlockKind},
-    database::encode,
-    listing::ReportMark,
+    InboxEntry, Message, MessageKind, StorageResult, Transaction, listing::ReportMark,
     thread::ArrivalOrder,
 };
 
@@ -228,7 +226,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn write_inbox(&self) -> StorageResult<()> {
-        let Some(index) = self.cache.inbox_index.get() else { return Ok(()) };
+        let Some(index) = self.get_cache().inbox_index.get() else { return Ok(()) };
         let index = &mut *index.borrow_mut();
         if std::mem::take(&mut index.is_changed) {
             self.write_blob(&mut index.blob, &index.summaries)?;
@@ -256,11 +254,11 @@ impl Transaction<'_> {
     }
 
     fn load_index(&self) -> StorageResult<&RefCell<InboxIndex>> {
-        if let Some(index) = self.cache.inbox_index.get() {
+        if let Some(index) = self.get_cache().inbox_index.get() {
             return Ok(index);
         }
         let (blob, summaries) = self.read_blob(BlockKind::InboxIndex)?;
-        Ok(self.cache.inbox_index.get_or_init(|| {
+        Ok(self.get_cache().inbox_index.get_or_init(|| {
             RefCell::new(InboxIndex {
                 summaries,
                 is_changed: false,

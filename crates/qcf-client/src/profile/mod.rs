@@ -4,67 +4,55 @@
 //! kill at any moment loses nothing, and several processes may use a profile at once. A power loss can
 //! undo only a commit that the next fetch repeats.
 
-mod blocks;
-mod cipher;
 mod credential;
-mod database;
 mod devices;
-mod directory_lock;
-mod disk_error;
-mod error;
 mod follow_ups;
 mod ids;
 mod inbox;
 mod listing;
-mod manifest;
 mod message_store;
 mod migration;
 mod network;
 mod outbox;
-mod passphrase;
 mod proxy;
-mod reencryption;
+mod schema;
 mod snapshot;
 #[cfg(test)]
 mod tests;
 mod thread;
 mod triage;
-mod vault;
 mod warning;
-mod wipe;
 
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use parking_lot::Mutex;
-use rusqlite::TransactionBehavior;
+use qcf_profile::Storage;
+pub(crate) use qcf_profile::{DirectoryLock, Entry, StorageResult, hash_passphrase};
+pub use qcf_profile::{
+    PassphraseCharacterError, ProfileError, ProfileErrorKind, ProfileSecret, SecretChange,
+    check_new_passphrase,
+};
 
 pub use self::{
-    cipher::ProfileSecret,
     credential::Credential,
     devices::Device,
-    error::{ProfileError, ProfileErrorKind},
     inbox::{DeviceLabel, Message, MessageKind},
     listing::{Listing, ReportGuard},
-    passphrase::{PassphraseCharacterError, check_new_passphrase},
-    reencryption::SecretChange,
     thread::{SentNote, ThreadEntry},
     triage::{InboxFilter, InboxSummary},
     warning::{Warning, WarningCause},
 };
 pub(crate) use self::{
-    cipher::hash_passphrase,
     credential::Identity,
-    database::{Entry, StorageResult, Transaction},
-    directory_lock::DirectoryLock,
     inbox::InboxEntry,
     outbox::OpenRequest,
+    schema::Transaction,
     snapshot::{Snapshot, SnapshotRows},
     thread::SentRequest,
 };
-use self::{database::Database, snapshot::SnapshotSlot};
+use self::{schema::ProfileSchema, snapshot::SnapshotSlot};
 use crate::read::{Mailbox, Subscription};
 
 /// An open profile. Clones share one connection. Every method blocks on the disk.
@@ -82,8 +70,7 @@ use crate::read::{Mailbox, Subscription};
 /// ```
 #[derive(Clone)]
 pub struct Profile {
-    directory: Arc<PathBuf>,
-    database: Arc<Mutex<Database>>,
+    storage: Storage,
     snapshot_slot: Arc<SnapshotSlot>,
 }
 
@@ -125,54 +112,34 @@ impl Profile {
         secret: Option<ProfileSecret>,
         has_existed: bool,
     ) -> Result<Self, ProfileError> {
-        let database = match Database::open(&directory, secret, !has_existed) {
-            // It has overlapped a wipe.
-            Err(_) if has_existed && !Self::exists(&directory) => Err(ProfileErrorKind::Removed),
-            Err(ProfileErrorKind::Damaged(_) | ProfileErrorKind::Locked)
-                if !Self::exists(&directory) =>
-            {
-                Err(ProfileErrorKind::Removed)
-            }
-            Err(kind) if kind.is_sqlite_finding() => {
-                Database::open(&directory, secret, !has_existed)
-            }
-            result => result,
-        };
-        Self::from_database(database, directory)
+        Self::open_storage(|schema| Storage::open(directory, secret, has_existed, schema))
     }
 
     /// Creates a profile in memory, which ends with its last clone. Only a
     /// [codename](crate::Client::get_codename) can then reach the replies to its requests.
     pub fn open_temporary() -> Result<Self, ProfileError> {
-        Self::from_database(Database::open_in_memory(), PathBuf::from("in memory"))
+        Self::open_storage(|schema| Storage::open_in_memory(schema))
     }
 
     pub fn is_temporary(&self) -> bool {
-        self.database.lock().is_in_memory()
+        self.storage.is_in_memory()
     }
 
-    fn from_database(
-        database: StorageResult<Database>,
-        directory: PathBuf,
+    fn open_storage(
+        open: impl FnOnce(Arc<ProfileSchema>) -> Result<Storage, ProfileError>,
     ) -> Result<Self, ProfileError> {
-        match database {
-            Ok(database) => Ok(Self {
-                directory: Arc::new(directory),
-                snapshot_slot: database.snapshot_slot.clone(),
-                database: Arc::new(Mutex::new(database)),
-            }),
-            Err(kind) => Err(ProfileError { directory, kind }),
-        }
+        let snapshot_slot = Arc::<SnapshotSlot>::default();
+        Ok(Self { storage: open(Arc::new(ProfileSchema(snapshot_slot.clone())))?, snapshot_slot })
     }
 
     /// Returns whether `directory` holds a profile, so that [`Self::open`] would not create one.
     pub fn exists(directory: impl AsRef<Path>) -> bool {
-        directory.as_ref().join(database::FILE_NAME).exists()
+        Storage::exists(directory)
     }
 
     /// Returns whether the profile is encrypted, with a passphrase or a key.
     pub fn has_passphrase(&self) -> bool {
-        self.database.lock().is_encrypted()
+        self.storage.is_encrypted()
     }
 
     /// Sets, changes or removes the passphrase, and encrypts everything under a new key.
@@ -185,16 +152,44 @@ impl Profile {
         self.change_secret(secret).map(SecretChange::keep)
     }
 
+    /// Like [`Self::set_secret`], for a result that can be cancelled on its way to the caller.
+    /// Keep or drop the result before the next change, which its drop would undo too.
+    pub fn change_secret(
+        &self,
+        secret: Option<ProfileSecret>,
+    ) -> Result<SecretChange, ProfileError> {
+        self.storage.change_secret(secret)
+    }
+
+    /// Fails unless the disk has space for a change of secret and for its undo.
+    pub fn check_undo_space(&self) -> Result<(), ProfileError> {
+        self.storage.check_undo_space()
+    }
+
+    /// Overwrites and removes the profile's files, and `directory` if it holds no others. It needs
+    /// no passphrase, and works on a damaged profile. Clients that have it open fail from then on.
+    /// A symbolic link to the database or the directory is removed with its target.
+    ///
+    /// Flash storage, snapshots and backups may keep copies.
+    pub fn wipe(directory: impl AsRef<Path>) -> Result<(), ProfileError> {
+        Storage::wipe(directory)
+    }
+
+    /// Like [`Self::wipe`] for this profile, between two of its transactions. A temporary one has no files.
+    pub fn wipe_files(&self) -> Result<(), ProfileError> {
+        self.storage.wipe_files()
+    }
+
     /// Checks the whole file for damage. Every other call checks only the rows that it reads.
     pub fn check_integrity(&self) -> Result<(), ProfileError> {
-        self.read(|transaction| transaction.check_rows())
+        self.storage.check_integrity()
     }
 
     pub(crate) fn read<T>(
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.use_database(|database| database.run_transaction(TransactionBehavior::Deferred, body))
+        self.storage.read(|it| body(&Transaction(it)))
     }
 
     /// Returns once the changes of `body` are on disk. If `body` fails, there are none.
@@ -202,7 +197,7 @@ impl Profile {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.use_database(|database| database.run_transaction(TransactionBehavior::Immediate, body))
+        self.storage.write(|it| body(&Transaction(it)))
     }
 
     /// Like [`Self::write`], for changes that the next fetch would make again. A power loss just
@@ -211,37 +206,38 @@ impl Profile {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.use_database(|database| database.run_repeatable_write(body))
+        let needs_snapshot = self.snapshot_slot.is_requested();
+        self.storage.write_repeatable(|transaction| {
+            let transaction = Transaction(transaction);
+            let result = body(&transaction)?;
+            // A commit that follows only if there are messages then publishes its snapshot at once.
+            needs_snapshot.then(|| transaction.try_get_snapshot()).transpose()?;
+            Ok(result)
+        })
     }
 
     /// Returns the space of deleted rows to the file system. If the disk is too full or busy for
     /// that, a later call does it.
     pub(crate) fn release_free_pages(&self) -> Result<(), ProfileError> {
-        match self.use_database(Database::release_free_pages) {
-            Err(ProfileError {
-                kind: ProfileErrorKind::Io(_) | ProfileErrorKind::Locked, ..
-            }) => Ok(()),
-            result => result,
-        }
+        self.storage.release_free_pages()
     }
 
     /// Fails every transaction after `write_count` more writes, as if the process had been killed.
     #[cfg(test)]
     pub(crate) fn kill_after_writes(&self, write_count: usize) {
-        self.database.lock().remaining_write_count = Some(write_count);
+        self.storage.kill_after_writes(write_count);
     }
 
     /// Blocks every read while `body` runs, as the commit of another process does.
     #[cfg(test)]
     pub(crate) fn block_reads(&self, body: impl FnOnce()) {
-        let _database = self.database.lock();
-        body()
+        self.storage.block_reads(body);
     }
 
     /// Makes the file behave as on a disk of `size` bytes.
     #[cfg(test)]
     pub(crate) fn limit_file_size(&self, size: u64) {
-        self.database.lock().limit_file_size(size);
+        self.storage.limit_file_size(size);
     }
 
     /// Runs `task` off the async threads. It runs to its end even if the future is dropped.
@@ -253,24 +249,7 @@ impl Profile {
         crate::blocking::run_blocking(move || task(&profile)).await
     }
 
-    fn use_database<T>(
-        &self,
-        call: impl FnOnce(&mut Database) -> StorageResult<T>,
-    ) -> Result<T, ProfileError> {
-        self.use_locked_database(&mut self.database.lock(), call)
-    }
-
-    fn use_locked_database<T>(
-        &self,
-        database: &mut Database,
-        call: impl FnOnce(&mut Database) -> StorageResult<T>,
-    ) -> Result<T, ProfileError> {
-        let result = call(database);
-        database.zero_if_wiped();
-        result.map_err(|kind| self.describe_error(database.confirm_damage(kind)))
-    }
-
     fn describe_error(&self, kind: ProfileErrorKind) -> ProfileError {
-        ProfileError { directory: self.directory.to_path_buf(), kind }
+        self.storage.describe_error(kind)
     }
 }

@@ -83,7 +83,7 @@ impl Profile {
     /// or a change of the passphrase, it follows the profile that the directory then holds, if any. If that
     /// one is encrypted, `core` connects only if it has a proxy.
     pub fn guard_connections_by_directory(&self, core: Core) -> Core {
-        DirectoryPolicy::guard_core(core, &self.directory, Some(self.clone()))
+        DirectoryPolicy::guard_core(core, self.storage.get_directory(), Some(self.clone()))
     }
 
     /// Like [`Self::guard_connections_by_directory`], for a `directory` that holds no profile yet.

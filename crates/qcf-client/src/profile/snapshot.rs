@@ -13,7 +13,6 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rusqlite::TransactionBehavior;
 
 use super::{
     Identity, OpenRequest, Profile, ProfileError, StorageResult, Transaction,
@@ -61,7 +60,7 @@ pub(super) struct SnapshotSlot {
 pub(crate) struct SnapshotRequest(Arc<SnapshotSlot>);
 
 /// Withdraws the snapshot when it is dropped.
-pub(super) struct PublishedSnapshot<'a>(&'a SnapshotSlot);
+pub(super) struct PublishedSnapshot(Arc<SnapshotSlot>);
 
 impl Profile {
     pub(crate) fn request_snapshots(&self) -> SnapshotRequest {
@@ -77,17 +76,17 @@ impl Profile {
     pub(crate) fn read_concurrently<T>(
         &self,
         use_snapshot: impl FnOnce(Snapshot) -> StorageResult<T>,
-        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+        body: impl Fn(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
         loop {
             let snapshot = self.snapshot_slot.snapshot.lock().clone();
             if let Some(snapshot) = snapshot {
                 return use_snapshot(snapshot).map_err(|kind| self.describe_error(kind));
             }
-            if let Some(mut database) = self.database.try_lock_for(LOCK_RETRY_INTERVAL) {
-                return self.use_locked_database(&mut database, |database| {
-                    database.run_transaction(TransactionBehavior::Deferred, body)
-                });
+            if let Some(result) =
+                self.storage.try_read_for(LOCK_RETRY_INTERVAL, |it| body(&Transaction(it)))
+            {
+                return result;
             }
         }
     }
@@ -111,16 +110,16 @@ impl SnapshotSlot {
 
     /// `transaction` must hold SQLite's lock, and must not have changed a row.
     pub fn publish_snapshot(
-        &self,
+        self: &Arc<Self>,
         transaction: &Transaction,
-    ) -> StorageResult<PublishedSnapshot<'_>> {
+    ) -> StorageResult<PublishedSnapshot> {
         let mut snapshot = if self.is_requested() { transaction.try_get_snapshot()? } else { None };
         if let Some(snapshot) = &mut snapshot {
             let collections = transaction.list_watch_collections();
             snapshot.collections = transaction.ignore_read_error(collections)?.map(Arc::from);
         }
         *self.snapshot.lock() = snapshot;
-        Ok(PublishedSnapshot(self))
+        Ok(PublishedSnapshot(self.clone()))
     }
 }
 
@@ -130,7 +129,7 @@ impl Drop for SnapshotRequest {
     }
 }
 
-impl Drop for PublishedSnapshot<'_> {
+impl Drop for PublishedSnapshot {
     fn drop(&mut self) {
         *self.0.snapshot.lock() = None;
     }
@@ -145,15 +144,17 @@ impl Transaction<'_> {
     /// Fails if the error has rolled the transaction back.
     fn ignore_read_error<T>(&self, result: StorageResult<T>) -> StorageResult<Option<T>> {
         match result {
-            Err(error) if self.inner.is_autocommit() => Err(error),
+            Err(error) if self.is_rolled_back() => Err(error),
             result => Ok(result.ok()),
         }
     }
 
     pub(super) fn get_snapshot(&self) -> StorageResult<Snapshot> {
-        let rows = match self.cache.snapshot_rows.take() {
-            Some(rows) => rows,
-            None => Arc::new(SnapshotRows {
+        let (cached_rows, change_count) =
+            (&self.get_cache().snapshot_rows, self.get_change_count());
+        let rows = match cached_rows.take() {
+            Some((count, rows)) if count == change_count => rows,
+            _ => Arc::new(SnapshotRows {
                 proxy: self.get(&())?,
                 network: self.get(&())?,
                 identity: self.get(&())?,
@@ -163,7 +164,7 @@ impl Transaction<'_> {
                 queue_counts: self.get(&())?.unwrap_or_default(),
             }),
         };
-        self.cache.snapshot_rows.set(Some(rows.clone()));
+        cached_rows.set(Some((change_count, rows.clone())));
         Ok(Snapshot { rows, max_file_size: self.get_max_file_size()?, collections: None })
     }
 }

@@ -2,6 +2,7 @@ use std::{fs, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use qcf_profile::{BlockKind, FILE_NAME};
 use qcf_protocol::{Digest, LogId, Record, constants::RECORD_SIZE};
 
 use super::*;
@@ -37,7 +38,7 @@ fn read_rows(directory: &Path, passphrase: Option<&str>) -> Result<Vec<Row>, Pro
 }
 
 fn read_stored_value(directory: &Path) -> Vec<u8> {
-    let connection = rusqlite::Connection::open(directory.join(database::FILE_NAME)).unwrap();
+    let connection = rusqlite::Connection::open(directory.join(FILE_NAME)).unwrap();
     connection
         .query_row("SELECT value FROM entry WHERE kind = 'row' ORDER BY id LIMIT 1", [], |row| {
             row.get(0)
@@ -176,7 +177,7 @@ fn passphrase_is_required_once_set_and_replaces_every_row() {
 #[test]
 fn damage_is_reported_and_never_changes_what_is_read() {
     let directory = tempfile::tempdir().unwrap();
-    let (path, file) = (directory.path(), directory.path().join(database::FILE_NAME));
+    let (path, file) = (directory.path(), directory.path().join(FILE_NAME));
     drop(create_profile(path, None, 100));
     let (rows, intact) = (read_rows(path, None).unwrap(), fs::read(&file).unwrap());
     for content in [&[][..], &intact[..intact.len() / 2], &[0x5a; 8192]] {
@@ -250,9 +251,9 @@ fn messages_of_many_segments_keep_their_order_and_marks_in_every_process() {
     }
 
     profile.delete_all(&Vec::from_iter(expected.into_iter().map(get_message_id))).unwrap();
-    let segment = profile.read(|it| it.read_block(blocks::BlockKind::InboxSegment, 0)).unwrap();
+    let segment = profile.read(|it| it.read_block(BlockKind::InboxSegment, 0)).unwrap();
     profile.release_free_pages().unwrap();
-    let file_size = fs::metadata(directory.path().join(database::FILE_NAME)).unwrap().len();
+    let file_size = fs::metadata(directory.path().join(FILE_NAME)).unwrap().len();
     assert!(segment.is_empty() && file_size < 64 * 1024, "{file_size}");
 }
 
@@ -267,7 +268,7 @@ fn damaged_missing_or_exchanged_block_is_reported() {
         let directory = tempfile::tempdir().unwrap();
         let profile = Profile::open(&directory, None).unwrap();
         add_messages(&profile, 0..MESSAGE_COUNT);
-        let connection = rusqlite::Connection::open(directory.path().join(database::FILE_NAME));
+        let connection = rusqlite::Connection::open(directory.path().join(FILE_NAME));
         connection.unwrap().execute(statement, []).unwrap();
         let kind = profile.list_messages().unwrap_err().kind;
         assert!(matches!(kind, ProfileErrorKind::Damaged(_)), "{statement}");
@@ -278,8 +279,7 @@ fn damaged_missing_or_exchanged_block_is_reported() {
 fn later_format_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     drop(create_profile(directory.path(), None, 0));
-    let connection =
-        rusqlite::Connection::open(directory.path().join(database::FILE_NAME)).unwrap();
+    let connection = rusqlite::Connection::open(directory.path().join(FILE_NAME)).unwrap();
     connection.pragma_update(None, "user_version", 99).unwrap();
     assert!(matches!(
         read_rows(directory.path(), None),
@@ -308,7 +308,7 @@ fn create_version_1_profile(directory: &Path, page_count: u64) {
         transaction.put(&subscription)
     };
     profile.write(write_rows).unwrap();
-    let connection = rusqlite::Connection::open(directory.join(database::FILE_NAME)).unwrap();
+    let connection = rusqlite::Connection::open(directory.join(FILE_NAME)).unwrap();
     connection
         .execute_batch(
             "DROP TABLE manifest; PRAGMA auto_vacuum = NONE; VACUUM; PRAGMA user_version = 1",
@@ -337,7 +337,7 @@ fn version_1_keeps_its_cursors_and_page_queue_and_can_shrink() {
     };
     profile.write(remove_pages).unwrap();
     profile.release_free_pages().unwrap();
-    assert!(fs::metadata(directory.path().join(database::FILE_NAME)).unwrap().len() < 100_000);
+    assert!(fs::metadata(directory.path().join(FILE_NAME)).unwrap().len() < 100_000);
     assert_eq!(open().list_mailboxes().unwrap(), [Mailbox::Own]);
 }
 
@@ -346,7 +346,7 @@ fn upgrade_from_version_4_counts_the_page_queue_again() {
     let directory = tempfile::tempdir().unwrap();
     let counts = QueueCounts { untried_count: 13_000, backlog_count: 0 };
     Profile::open(&directory, None).unwrap().write(|it| it.put(&counts)).unwrap();
-    let connection = rusqlite::Connection::open(directory.path().join(database::FILE_NAME));
+    let connection = rusqlite::Connection::open(directory.path().join(FILE_NAME));
     connection.unwrap().execute_batch("DROP TABLE manifest; PRAGMA user_version = 4").unwrap();
     assert!(Profile::open(&directory, None).unwrap().get_completeness().unwrap().is_complete());
 }
@@ -376,7 +376,7 @@ fn space_check_of_a_secret_change_covers_the_journal_of_its_undo() {
     for (passphrase, row_count) in [(None, 1), (None, 5000), (Some("first"), 1)] {
         let directory = tempfile::tempdir().unwrap();
         let profile = create_profile(directory.path(), passphrase, row_count);
-        let get_size = || fs::metadata(directory.path().join(database::FILE_NAME)).unwrap().len();
+        let get_size = || fs::metadata(directory.path().join(FILE_NAME)).unwrap().len();
         let mut change = profile.change_secret(Some(ProfileSecret::Key(&[1; 32]))).unwrap();
         let required_size = 2 * get_size();
         change.undo().unwrap();

@@ -4,7 +4,6 @@
 //! when a new row must be derived from existing ones. It declares the layouts that it reads, so
 //! that later changes to the current types leave it intact.
 
-mod repair;
 mod version_3;
 mod version_4;
 
@@ -122,7 +121,7 @@ pub(super) fn upgrade_rows(transaction: &Transaction, version: u32) -> StorageRe
         transaction.create_manifest()?;
     }
     if version == 3 {
-        version_3::unpack_vaults(transaction)?;
+        transaction.unpack_version_3_tables()?;
     }
     // The steps use the current containers, which earlier versions lack.
     if version <= 3 {

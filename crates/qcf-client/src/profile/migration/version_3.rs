@@ -1,4 +1,4 @@
-//! The upgrade from format version 3, in which each message and each vault was one row.
+//! The upgrade from format version 3, in which each message and each packed table was one row.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -10,11 +10,8 @@ use qcf_protocol::{Digest, reply::ReplyCapability, thread::compute_thread_id};
 
 use crate::profile::{
     DeviceLabel, Entry, Identity, InboxEntry, Message, MessageKind, SentRequest, StorageResult,
-    Transaction, database::describe_damage, listing::ReportMark, message_store::Marks,
-    vault::VaultRow,
+    Transaction, listing::ReportMark, message_store::Marks,
 };
-
-pub(super) const VAULT_TABLE: &str = "vault";
 
 /// Its `thread_id` is the digest of the thread's token, or else the id of the answered request.
 #[derive(BorshSerialize)]
@@ -102,21 +99,6 @@ pub(super) fn list_notices(transaction: &Transaction) -> StorageResult<Vec<Messa
     let ids = transaction.list::<NoticeId>()?;
     let rows = ids.iter().filter_map(|id| transaction.get::<InboxRow>(&id.0).transpose());
     rows.map(|row| Ok(row?.0.message)).collect()
-}
-
-/// Replaces the two vault rows of an encrypted profile with the rows that they hold.
-pub(super) fn unpack_vaults(transaction: &Transaction) -> StorageResult<()> {
-    let cipher = transaction.cipher;
-    for name in (0..2_u8).filter(|_| cipher.is_encrypted()) {
-        let index = cipher.derive_index(VAULT_TABLE, &[name]);
-        let sealed = transaction.read_row(VAULT_TABLE, &index)?.unwrap_or_default();
-        transaction.delete_row(VAULT_TABLE, &index)?;
-        let (_, rows) = (cipher.open(VAULT_TABLE, &sealed))
-            .and_then(|bytes| <(u8, Vec<VaultRow>)>::deserialize(&mut bytes.as_slice()).ok())
-            .ok_or_else(|| describe_damage(VAULT_TABLE))?;
-        transaction.insert_rows(rows)?;
-    }
-    Ok(())
 }
 
 pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {

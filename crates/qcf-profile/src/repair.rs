@@ -8,11 +8,31 @@ use std::collections::BTreeSet;
 use borsh::BorshDeserialize;
 use rusqlite::params;
 
-use crate::profile::{ProfileErrorKind, StorageResult, Transaction, database::describe_damage};
+use crate::{
+    ProfileErrorKind, StorageResult, Transaction, packed_table::PackedRow,
+    transaction::describe_damage,
+};
+
+const VERSION_3_PACKED_TABLE: &str = "vault";
 
 impl Transaction<'_> {
+    /// Replaces the two packed table rows of an encrypted profile with the rows that they hold.
+    pub fn unpack_version_3_tables(&self) -> StorageResult<()> {
+        let cipher = self.cipher;
+        for name in (0..2_u8).filter(|_| cipher.is_encrypted()) {
+            let index = cipher.derive_index(VERSION_3_PACKED_TABLE, &[name]);
+            let sealed = self.read_row(VERSION_3_PACKED_TABLE, &index)?.unwrap_or_default();
+            self.delete_row(VERSION_3_PACKED_TABLE, &index)?;
+            let (_, rows) = (cipher.open(VERSION_3_PACKED_TABLE, &sealed))
+                .and_then(|bytes| <(u8, Vec<PackedRow>)>::deserialize(&mut bytes.as_slice()).ok())
+                .ok_or_else(|| describe_damage(VERSION_3_PACKED_TABLE))?;
+            self.insert_rows(rows)?;
+        }
+        Ok(())
+    }
+
     /// Fails unless the table has as many rows as one of its indexes, and no fewer than the other.
-    pub(in crate::profile) fn check_row_count(&self) -> StorageResult<()> {
+    pub(crate) fn check_row_count(&self) -> StorageResult<()> {
         let count_rows = |query: &str| {
             let statement = format!("SELECT count(*) FROM ({query} LIMIT -1)");
             self.inner.query_row(&statement, [], |row| row.get::<_, u32>(0))
@@ -31,7 +51,7 @@ impl Transaction<'_> {
     }
 
     /// Derives the table and index of each row from its sealed value, and SQLite's indexes from those.
-    pub(in crate::profile) fn rebuild_indexes(&self) -> StorageResult<()> {
+    pub(crate) fn rebuild_indexes(&self) -> StorageResult<()> {
         let mut select = self.inner.prepare("SELECT CAST(kind AS BLOB) FROM entry NOT INDEXED UNION SELECT CAST(kind AS BLOB) FROM entry INDEXED BY entry_by_kind")?;
         let names = select.query_map([], |row| row.get::<_, Vec<u8>>(0))?;
         let tables = BTreeSet::from_iter(names.flatten().flat_map(String::from_utf8));
@@ -46,9 +66,9 @@ impl Transaction<'_> {
                 .map(String::as_str)
                 .find_map(open_row)
                 .ok_or_else(|| describe_damage("entry"))?;
-            // A vault of version 3 starts with its key alone.
+            // A packed table of version 3 starts with its key alone.
             let key = match table {
-                super::version_3::VAULT_TABLE => plaintext.get(..1).map(<[u8]>::to_vec),
+                VERSION_3_PACKED_TABLE => plaintext.get(..1).map(<[u8]>::to_vec),
                 _ => Vec::<u8>::deserialize(&mut plaintext.as_slice()).ok(),
             };
             rows.push((

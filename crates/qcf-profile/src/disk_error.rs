@@ -7,10 +7,10 @@ use std::{ffi::c_int, io};
 
 use rusqlite::{Connection, ffi};
 
-use super::ProfileErrorKind;
+use crate::ProfileErrorKind;
 
 /// Returns `kind`, or an I/O error in place of damage if the disk has failed a call of `connection`.
-pub(super) fn attribute_error(connection: &Connection, kind: ProfileErrorKind) -> ProfileErrorKind {
+pub(crate) fn attribute_error(connection: &Connection, kind: ProfileErrorKind) -> ProfileErrorKind {
     match (kind, get_last_errno(connection)) {
         (ProfileErrorKind::Damaged(_), errno @ 1..) => describe_disk_error(errno),
         (kind, _) => kind,
@@ -19,7 +19,7 @@ pub(super) fn attribute_error(connection: &Connection, kind: ProfileErrorKind) -
 
 /// Returns an I/O error if the last failed system call of this thread gave `EIO`. Call it directly after
 /// SQLite has reported a malformed file, since SQLite keeps no `errno` for a rollback journal.
-pub(super) fn find_failed_read() -> Option<ProfileErrorKind> {
+pub(crate) fn find_failed_read() -> Option<ProfileErrorKind> {
     const EIO: c_int = 5;
     (cfg!(unix) && io::Error::last_os_error().raw_os_error() == Some(EIO))
         .then(|| describe_disk_error(EIO))

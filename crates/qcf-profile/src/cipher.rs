@@ -10,7 +10,7 @@ use rand::RngExt;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use super::ProfileErrorKind;
+use crate::ProfileErrorKind;
 
 /// The second recommended option of RFC 9106: 64 MiB, 3 passes, 4 lanes.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
@@ -33,7 +33,7 @@ pub enum ProfileSecret<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum SecretKind {
+pub(crate) enum SecretKind {
     None,
     Passphrase,
     Key,
@@ -41,7 +41,7 @@ pub(super) enum SecretKind {
 
 /// The unencrypted part of a profile.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Header {
+pub(crate) struct Header {
     pub secret_kind: SecretKind,
     salt: [u8; 32],
     key_check: [u8; 32],
@@ -50,7 +50,7 @@ pub(super) struct Header {
 }
 
 #[derive(Clone)]
-pub(super) struct Cipher {
+pub(crate) struct Cipher {
     pub header: Header,
     key: Zeroizing<[u8; 32]>,
 }
@@ -158,7 +158,7 @@ fn derive_profile_key(salt: &[u8; 32], secret: Option<ProfileSecret>) -> Zeroizi
 }
 
 /// The formats of profiles and of codenames both depend on these parameters.
-pub(crate) fn hash_passphrase(passphrase: &str, salt: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+pub fn hash_passphrase(passphrase: &str, salt: &[u8; 32]) -> Zeroizing<[u8; 32]> {
     // Keyboards differ in whether they compose accents.
     let passphrase = Zeroizing::new(passphrase.nfc().collect::<String>());
     let params = Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, ARGON2_LANE_COUNT, Some(32))

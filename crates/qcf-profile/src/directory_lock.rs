@@ -10,16 +10,16 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_protocol::Digest;
+use qcf_crypto::hash::Digest;
 
-use super::{StorageResult, Transaction};
+use crate::{StorageResult, Transaction};
 
 /// The locks of this process by directory and id. They are the only ones that it sees in a profile
 /// without a directory, and on a platform without locks of open file descriptions.
 static LOCAL_LOCKS: Mutex<BTreeSet<(PathBuf, Digest)>> = Mutex::new(BTreeSet::new());
 
 /// Is released when it is dropped.
-pub(crate) struct DirectoryLock {
+pub struct DirectoryLock {
     key: (PathBuf, Digest),
     _locked_directory: Option<File>,
 }
@@ -32,7 +32,7 @@ impl Drop for DirectoryLock {
 
 impl Transaction<'_> {
     /// The caller has checked, in this write transaction, that `id` is not locked.
-    pub(crate) fn acquire_lock(&self, id: Digest) -> StorageResult<DirectoryLock> {
+    pub fn acquire_lock(&self, id: Digest) -> StorageResult<DirectoryLock> {
         let key = (self.get_directory().to_owned(), id);
         let directory = open_directory(&key.0)?;
         #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -41,7 +41,7 @@ impl Transaction<'_> {
         Ok(DirectoryLock { key, _locked_directory: directory })
     }
 
-    pub(crate) fn is_locked(&self, id: &Digest) -> StorageResult<bool> {
+    pub fn is_locked(&self, id: &Digest) -> StorageResult<bool> {
         #[cfg(any(target_os = "linux", target_os = "android"))]
         if let Some(directory) = open_directory(self.get_directory())? {
             return Ok(byte_lock::is_locked(&directory, id)?);
@@ -62,8 +62,8 @@ mod byte_lock {
         fcntl::{FcntlArg, fcntl},
         libc::{F_RDLCK, F_UNLCK, F_WRLCK, SEEK_SET, c_int, flock, off_t},
     };
+    use qcf_crypto::hash::Digest;
     use qcf_crypto::hash::hash_labeled;
-    use qcf_protocol::Digest;
 
     /// A directory cannot be opened for writing, so the lock is a shared one.
     pub fn acquire_lock(directory: &File, id: &Digest) -> io::Result<()> {

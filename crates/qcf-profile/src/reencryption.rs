@@ -4,28 +4,28 @@ use std::io;
 
 use rusqlite::params;
 
-use super::{
-    Profile, ProfileError, ProfileSecret, StorageResult, Transaction,
+use crate::{
+    ProfileError, ProfileSecret, Storage, StorageResult, Transaction,
     blocks::BLOCK_SIZE,
     cipher::Cipher,
-    database::{Cache, describe_damage},
     manifest::{Manifest, RowIndex},
-    vault::{VaultRow, is_vault_table},
+    packed_table::PackedRow,
+    transaction::{Cache, describe_damage},
 };
 
-/// Covers the 20 blocks that every encrypted profile has in its vaults, with slack.
+/// Covers the 20 blocks that every encrypted profile has in its packed tables, with slack.
 const MAX_PADDING_SIZE: u64 = 32 * BLOCK_SIZE as u64;
 
 /// Restores the previous passphrase or key if it is dropped before [`Self::keep`], which blocks on
 /// the disk. A caller who never learns of the change would otherwise be locked out.
 #[must_use]
 pub struct SecretChange {
-    profile: Profile,
+    storage: Storage,
     previous_cipher: Option<Cipher>,
 }
 
-impl Profile {
-    /// Like [`Self::set_secret`], for a result that can be cancelled on its way to the caller.
+impl Storage {
+    /// Encrypts everything under a new key that follows from `secret`.
     /// Keep or drop the result before the next change, which its drop would undo too.
     pub fn change_secret(
         &self,
@@ -33,7 +33,7 @@ impl Profile {
     ) -> Result<SecretChange, ProfileError> {
         let cipher = Cipher::generate(secret).map_err(|kind| self.describe_error(kind))?;
         let previous_cipher = self.use_database(|database| database.replace_cipher(cipher))?;
-        Ok(SecretChange { profile: self.clone(), previous_cipher: Some(previous_cipher) })
+        Ok(SecretChange { storage: self.clone(), previous_cipher: Some(previous_cipher) })
     }
 
     /// Fails unless the disk has space for a change of secret and for its undo, whose journal is as
@@ -62,7 +62,7 @@ impl SecretChange {
     /// Restores the previous secret. After an error, the new one stands and the call can be repeated.
     pub fn undo(&mut self) -> Result<(), ProfileError> {
         if let Some(cipher) = &self.previous_cipher {
-            self.profile.use_database(|database| database.replace_cipher(cipher.clone()))?;
+            self.storage.use_database(|database| database.replace_cipher(cipher.clone()))?;
         }
         self.previous_cipher = None;
         Ok(())
@@ -77,17 +77,17 @@ impl Drop for SecretChange {
 }
 
 impl Transaction<'_> {
-    /// The rows of a vault never become rows of the file in between, since SQLite's allocation of
+    /// The rows of a packed table never become rows of the file in between, since SQLite's allocation of
     /// pages would then show their number and sizes. The transaction is unusable afterwards.
-    pub(super) fn reencrypt(&self, cipher: &Cipher) -> StorageResult<()> {
-        let mut vault_rows = self.take_vault_rows()?;
+    pub(crate) fn reencrypt(&self, cipher: &Cipher) -> StorageResult<()> {
+        let mut packed_rows = self.take_packed_rows()?;
         let target = Transaction { cipher, cache: Cache::default(), ..*self };
         target.start_manifest(Manifest::default());
         for (table, old_index) in self.list_file_rows()? {
             let sealed = self.read_row(&table, &old_index)?.unwrap_or_default();
-            if is_vault_table(&table) {
+            if self.is_packed(&table) {
                 self.delete_row(&table, &old_index)?;
-                vault_rows.push((old_index, (table, sealed)));
+                packed_rows.push((old_index, (table, sealed)));
                 continue;
             }
             let (index, sealed) = self.reseal_row(cipher, &table, &sealed)?;
@@ -95,15 +95,16 @@ impl Transaction<'_> {
             rename.execute(params![index, old_index])?;
             target.write_row(&table, index, &sealed)?;
         }
-        let reseal = |(_, (table, sealed)): VaultRow| {
+        let reseal = |(_, (table, sealed)): PackedRow| {
             let (index, sealed) = self.reseal_row(cipher, &table, &sealed)?;
             Ok((index, (table, sealed)))
         };
-        target.put_vault_rows(vault_rows.into_iter().map(reseal).collect::<StorageResult<_>>()?)?;
+        target
+            .put_packed_rows(packed_rows.into_iter().map(reseal).collect::<StorageResult<_>>()?)?;
         target.write_header()?;
         target.write_manifest()?;
         self.discard_manifest_changes()?;
-        // The number of free pages would show how many rows the vaults have taken.
+        // The number of free pages would show how many rows the packed tables have taken.
         Ok(self.inner.pragma_query(None, "incremental_vacuum", |_| Ok(()))?)
     }
 

@@ -12,9 +12,9 @@ use std::{
 use hashlink::LinkedHashMap;
 use rusqlite::{OptionalExtension, params};
 
-use super::{
+use crate::{
     ProfileErrorKind, StorageResult, Transaction,
-    database::{describe_damage, encode},
+    transaction::{describe_damage, encode},
 };
 
 const MANIFEST_SCHEMA: &str =
@@ -22,13 +22,13 @@ const MANIFEST_SCHEMA: &str =
 const MANIFEST_TABLE: &str = "manifest";
 
 /// The keyed hash of a row's table and key.
-pub(super) type RowIndex = [u8; 32];
+pub type RowIndex = [u8; 32];
 /// The start of a row's random nonce, which differs after every write.
 type RowVersion = [u8; 8];
 type StoredManifest = Vec<(String, Vec<(RowIndex, RowVersion)>)>;
 
 #[derive(Default)]
-pub(super) struct Manifest {
+pub(crate) struct Manifest {
     /// The rows of each table, in the order of first insertion.
     tables: BTreeMap<String, LinkedHashMap<RowIndex, RowVersion>>,
     is_changed: bool,
@@ -45,7 +45,7 @@ impl Manifest {
 
 impl Transaction<'_> {
     /// Returns the sealed value of a row of the file.
-    pub(super) fn read_row(&self, table: &str, index: &RowIndex) -> StorageResult<Option<Vec<u8>>> {
+    pub(crate) fn read_row(&self, table: &str, index: &RowIndex) -> StorageResult<Option<Vec<u8>>> {
         let manifest = self.load_manifest()?;
         let Some(version) = manifest.tables.get(table).and_then(|rows| rows.get(index)) else {
             return Ok(None);
@@ -57,7 +57,7 @@ impl Transaction<'_> {
         }
     }
 
-    pub(super) fn write_row(
+    pub(crate) fn write_row(
         &self,
         table: &str,
         index: RowIndex,
@@ -72,7 +72,7 @@ impl Transaction<'_> {
     }
 
     /// Returns whether the row existed.
-    pub(super) fn delete_row(&self, table: &str, index: &RowIndex) -> StorageResult<bool> {
+    pub(crate) fn delete_row(&self, table: &str, index: &RowIndex) -> StorageResult<bool> {
         let mut manifest = self.load_manifest()?;
         if manifest.tables.get_mut(table).and_then(|rows| rows.remove(index)).is_none() {
             return Ok(false);
@@ -85,18 +85,18 @@ impl Transaction<'_> {
     }
 
     /// Returns them in the order of first insertion.
-    pub(super) fn list_row_indexes(&self, table: &str) -> StorageResult<Vec<RowIndex>> {
+    pub(crate) fn list_row_indexes(&self, table: &str) -> StorageResult<Vec<RowIndex>> {
         let manifest = self.load_manifest()?;
         Ok(manifest.tables.get(table).into_iter().flat_map(|rows| rows.keys().copied()).collect())
     }
 
     /// Returns the first of [`Self::list_row_indexes`].
-    pub(super) fn get_first_row_index(&self, table: &str) -> StorageResult<Option<RowIndex>> {
+    pub(crate) fn get_first_row_index(&self, table: &str) -> StorageResult<Option<RowIndex>> {
         Ok(self.load_manifest()?.tables.get(table).and_then(|rows| rows.keys().next().copied()))
     }
 
     /// Returns the table and index of every row of the file.
-    pub(super) fn list_file_rows(&self) -> StorageResult<Vec<(String, RowIndex)>> {
+    pub(crate) fn list_file_rows(&self) -> StorageResult<Vec<(String, RowIndex)>> {
         let mut rows = Vec::new();
         for (table, versions) in &self.load_manifest()?.tables {
             rows.extend(versions.keys().map(|index| (table.clone(), *index)));
@@ -105,7 +105,7 @@ impl Transaction<'_> {
     }
 
     /// Starts the manifest from the rows that the file has, which must all be intact.
-    pub(super) fn create_manifest(&self) -> StorageResult<()> {
+    pub fn create_manifest(&self) -> StorageResult<()> {
         self.inner.execute_batch(MANIFEST_SCHEMA)?;
         let mut manifest = Manifest { is_changed: true, ..Manifest::default() };
         let mut statement = self.inner.prepare("SELECT kind, key, value FROM entry ORDER BY id")?;
@@ -118,11 +118,11 @@ impl Transaction<'_> {
     }
 
     /// Must precede every other use of the manifest in this transaction.
-    pub(super) fn start_manifest(&self, manifest: Manifest) {
+    pub(crate) fn start_manifest(&self, manifest: Manifest) {
         assert!(self.cache.manifest.set(RefCell::new(manifest)).is_ok(), "the manifest is loaded");
     }
 
-    pub(super) fn write_manifest(&self) -> StorageResult<()> {
+    pub(crate) fn write_manifest(&self) -> StorageResult<()> {
         let Some(manifest) = self.cache.manifest.get() else { return Ok(()) };
         let Manifest { tables, is_changed } = &mut *manifest.borrow_mut();
         if !std::mem::take(is_changed) {
@@ -137,13 +137,13 @@ impl Transaction<'_> {
     }
 
     /// Makes this transaction write the manifest.
-    pub(super) fn touch_manifest(&self) -> StorageResult<()> {
+    pub(crate) fn touch_manifest(&self) -> StorageResult<()> {
         self.load_manifest()?.is_changed = true;
         Ok(())
     }
 
     /// Keeps this transaction from overwriting a manifest that is sealed under another key.
-    pub(super) fn discard_manifest_changes(&self) -> StorageResult<()> {
+    pub(crate) fn discard_manifest_changes(&self) -> StorageResult<()> {
         self.load_manifest()?.is_changed = false;
         Ok(())
     }

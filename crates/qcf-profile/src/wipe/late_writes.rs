@@ -21,7 +21,7 @@ use super::{overwrite_file, overwrite_open_file};
 const WIPED_MODE: u32 = 0o200;
 
 /// Refers to a client's database file until it has zeroed it. A drop calls [`Self::zero_if_wiped`].
-pub(in crate::profile) struct WipeGuard(Option<File>);
+pub(crate) struct WipeGuard(Option<File>);
 
 impl WipeGuard {
     pub fn open(path: &Path) -> Self {

@@ -4,28 +4,28 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use zeroize::ZeroizeOnDrop;
 
-use super::{
+use crate::{
     Entry, StorageResult, Transaction,
-    database::{decode_entry, describe_damage},
+    transaction::{decode_entry, describe_damage},
 };
 
-pub(super) const BLOCK_TABLE: &str = "block";
+pub(crate) const BLOCK_TABLE: &str = "block";
 /// With its overhead, a block fills four pages of SQLite.
-pub(super) const BLOCK_SIZE: usize = 16_000;
+pub const BLOCK_SIZE: usize = 16_000;
 /// Fewer blocks are decrypted in less time than starting the threads takes.
 const MIN_PARALLEL_BLOCK_COUNT: usize = 64;
 
 /// Each kind has its own numbering of blocks. The order is part of the stored format.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum BlockKind {
-    StateVault,
-    SentVault,
+pub enum BlockKind {
+    PackedState,
+    PackedSent,
     InboxIndex,
     InboxSegment,
 }
 
 /// The stored form of a value that spans consecutive blocks: its block count, and its encoding.
-pub(super) struct Blob {
+pub struct Blob {
     kind: BlockKind,
     bytes: Vec<u8>,
 }
@@ -52,8 +52,8 @@ impl BlockKind {
     /// Returns the number of blocks that exist even if they are empty. Part of the stored format.
     fn get_min_block_count(self) -> u32 {
         match self {
-            Self::StateVault => 4,
-            Self::SentVault => 16,
+            Self::PackedState => 4,
+            Self::PackedSent => 16,
             Self::InboxIndex | Self::InboxSegment => 1,
         }
     }
@@ -62,7 +62,7 @@ impl BlockKind {
 impl Transaction<'_> {
     /// Returns the result of `convert` for the content of each of `indexes`, whose offset in
     /// `indexes` is its first argument. `None` from `convert` means damage.
-    pub(super) fn read_blocks<T: Send>(
+    pub fn read_blocks<T: Send>(
         &self,
         kind: BlockKind,
         indexes: &[u32],
@@ -83,18 +83,13 @@ impl Transaction<'_> {
         }
     }
 
-    pub(super) fn read_block(&self, kind: BlockKind, index: u32) -> StorageResult<Vec<u8>> {
+    pub fn read_block(&self, kind: BlockKind, index: u32) -> StorageResult<Vec<u8>> {
         Ok(self.read_blocks(kind, &[index], |_, content| Some(content.to_vec()))?.remove(0))
     }
 
     /// `content` has [`BLOCK_SIZE`] bytes at most. An empty block is deleted, unless it is among
     /// those that every profile has.
-    pub(super) fn write_block(
-        &self,
-        kind: BlockKind,
-        index: u32,
-        content: &[u8],
-    ) -> StorageResult<()> {
+    pub fn write_block(&self, kind: BlockKind, index: u32, content: &[u8]) -> StorageResult<()> {
         if content.is_empty() && index >= kind.get_min_block_count() {
             return self.delete::<Block>(&(kind, index)).map(drop);
         }
@@ -103,19 +98,12 @@ impl Transaction<'_> {
     }
 
     /// Stores `value` in blocks that the file does not have yet.
-    pub(super) fn create_blob(
-        &self,
-        kind: BlockKind,
-        value: &impl BorshSerialize,
-    ) -> StorageResult<()> {
+    pub fn create_blob(&self, kind: BlockKind, value: &impl BorshSerialize) -> StorageResult<()> {
         (0..kind.get_min_block_count()).try_for_each(|index| self.write_block(kind, index, &[]))?;
         self.write_blob(&mut Blob { kind, bytes: Vec::new() }, value)
     }
 
-    pub(super) fn read_blob<T: BorshDeserialize>(
-        &self,
-        kind: BlockKind,
-    ) -> StorageResult<(Blob, T)> {
+    pub fn read_blob<T: BorshDeserialize>(&self, kind: BlockKind) -> StorageResult<(Blob, T)> {
         let mut bytes = self.read_block(kind, 0)?;
         let block_count = u32::deserialize(&mut bytes.as_slice()).unwrap_or_default();
         let indexes = Vec::from_iter(1..block_count);
@@ -129,11 +117,7 @@ impl Transaction<'_> {
     }
 
     /// Replaces the value of `blob`, and writes only the blocks that change.
-    pub(super) fn write_blob(
-        &self,
-        blob: &mut Blob,
-        value: &impl BorshSerialize,
-    ) -> StorageResult<()> {
+    pub fn write_blob(&self, blob: &mut Blob, value: &impl BorshSerialize) -> StorageResult<()> {
         let mut bytes = borsh::to_vec(&(0_u32, value))?;
         let block_count = bytes.len().div_ceil(BLOCK_SIZE) as u32;
         bytes[..size_of::<u32>()].copy_from_slice(&block_count.to_le_bytes());
@@ -149,7 +133,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(super) fn delete_blob(&self, Blob { kind, bytes }: &Blob) -> StorageResult<()> {
+    pub(crate) fn delete_blob(&self, Blob { kind, bytes }: &Blob) -> StorageResult<()> {
         let block_count = kind.get_min_block_count().max(bytes.len().div_ceil(BLOCK_SIZE) as u32);
         (0..block_count).try_for_each(|index| self.delete::<Block>(&(*kind, index)).map(drop))
     }

@@ -4,7 +4,7 @@ use std::{io, path::PathBuf};
 
 use rusqlite::ErrorCode;
 
-use super::disk_error::find_failed_read;
+use crate::disk_error::find_failed_read;
 
 const SQLITE_FINDING_PREFIX: &str = "SQLite: ";
 
@@ -56,21 +56,21 @@ pub enum ProfileErrorKind {
 /// The cause of the only [`ProfileErrorKind::Io`] after which a transaction stands.
 #[derive(Debug, thiserror::Error)]
 #[error("the disk fails to sync; the last change has taken effect, and a power loss may undo it")]
-pub(super) struct NotDurable;
+pub(crate) struct NotDurable;
 
 impl ProfileError {
-    pub(crate) fn has_taken_effect(&self) -> bool {
+    pub fn has_taken_effect(&self) -> bool {
         self.kind.has_cause::<NotDurable>()
     }
 
-    pub(crate) fn is_io_error(&self) -> bool {
+    pub fn is_io_error(&self) -> bool {
         matches!(self.kind, ProfileErrorKind::Io(_))
     }
 }
 
 impl ProfileErrorKind {
     /// A call that overlaps a wipe finds zeros, ends its wait for the lock, or misses a file.
-    pub(super) fn can_result_from_wipe(&self) -> bool {
+    pub(crate) fn can_result_from_wipe(&self) -> bool {
         matches!(self, Self::Damaged(_) | Self::Locked) || self.has_cause::<rusqlite::Error>()
     }
 
@@ -78,12 +78,12 @@ impl ProfileErrorKind {
         matches!(self, Self::Io(error) if error.get_ref().is_some_and(|cause| cause.is::<E>()))
     }
 
-    pub(super) fn from_sqlite_finding(finding: &str) -> Self {
+    pub(crate) fn from_sqlite_finding(finding: &str) -> Self {
         Self::Damaged(format!("{SQLITE_FINDING_PREFIX}{finding}"))
     }
 
     /// SQLite reports a read that fails with EIO as damage, so its findings need a second read.
-    pub(super) fn is_sqlite_finding(&self) -> bool {
+    pub(crate) fn is_sqlite_finding(&self) -> bool {
         matches!(self, Self::Damaged(cause) if cause.starts_with(SQLITE_FINDING_PREFIX))
     }
 }

@@ -1,0 +1,105 @@
+//! The profile's tables, as the storage engine needs to know them.
+
+use std::{
+    cell::{Cell, OnceCell, RefCell},
+    ops::Deref,
+    sync::Arc,
+};
+
+use qcf_profile::{BlockKind, Schema, TransactionGuard};
+use qcf_protocol::constants::RECORD_SIZE;
+
+use super::{
+    Entry, SnapshotRows, StorageResult, message_store::InboxIndex, migration,
+    snapshot::SnapshotSlot,
+};
+use crate::read::QueuedPage;
+
+/// An atomic, isolated view of the profile. Each module adds the methods for its own rows.
+pub(crate) struct Transaction<'a>(pub(super) &'a qcf_profile::Transaction<'a>);
+
+/// What transactions have decoded.
+#[derive(Default)]
+pub(super) struct Cache {
+    pub inbox_index: OnceCell<RefCell<InboxIndex>>,
+    /// With the change count at which they were read.
+    pub snapshot_rows: Cell<Option<(u64, Arc<SnapshotRows>)>>,
+}
+
+pub(super) struct ProfileSchema(pub Arc<SnapshotSlot>);
+
+impl<'a> Deref for Transaction<'a> {
+    type Target = qcf_profile::Transaction<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        self.0
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns whether anyone has registered, written or received anything in the profile, even if
+    /// she has deleted her notes since.
+    pub fn is_used(&self) -> StorageResult<bool> {
+        for table in
+            ["identity", "registration", "outbox", "draft", "draft_tombstone", "sent_request"]
+        {
+            if !self.list_indexes(table)?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(!self.get_summaries()?.is_empty())
+    }
+
+    pub(super) fn get_cache(&self) -> &Cache {
+        self.0.get_cache()
+    }
+}
+
+impl Schema for ProfileSchema {
+    fn get_format_version(&self) -> u32 {
+        migration::FORMAT_VERSION
+    }
+
+    /// Part of the stored format.
+    fn select_packed_table(&self, table: &str) -> Option<BlockKind> {
+        match table {
+            QueuedPage::TABLE => None,
+            // Only the upgrade from format version 3 reads these.
+            "inbox" | "read_mark" | "unreported" => None,
+            "outbox" | "draft" | "sent_draft" | "expired_draft" | "latest_record"
+            | "draft_tombstone" | "sent_request" | "restored_request" => {
+                Some(BlockKind::PackedSent)
+            }
+            _ => Some(BlockKind::PackedState),
+        }
+    }
+
+    /// Without padding, a queued page of a reply mailbox would be larger than one of the own mailbox,
+    /// and so show that a request was sent.
+    fn get_padded_size(&self, table: &str, size: usize) -> usize {
+        if table == QueuedPage::TABLE { size.next_multiple_of(RECORD_SIZE) } else { size }
+    }
+
+    fn create_rows(&self, transaction: &qcf_profile::Transaction) -> StorageResult<()> {
+        Transaction(transaction).create_inbox()
+    }
+
+    fn upgrade_rows(
+        &self,
+        transaction: &qcf_profile::Transaction,
+        version: u32,
+    ) -> StorageResult<()> {
+        migration::upgrade_rows(&Transaction(transaction), version)
+    }
+
+    fn begin_transaction(
+        &self,
+        transaction: &qcf_profile::Transaction,
+    ) -> StorageResult<TransactionGuard> {
+        Ok(Box::new(self.0.publish_snapshot(&Transaction(transaction))?))
+    }
+
+    fn flush_cache(&self, transaction: &qcf_profile::Transaction) -> StorageResult<()> {
+        Transaction(transaction).write_inbox()
+    }
+}
