@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use qcf_consensus::{Timeouts, Tuning};
 use qcf_protocol::{
     Network, Parameters, Roster, Schedule, SlotSettings,
+    constants::DEFAULT_PERIOD_MS,
     testing::{START_MS, TestNetwork, create_mixes},
 };
 use qcf_server::{
@@ -26,6 +27,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     byzantine::{Attack, ProposalParent},
+    client_runtime::ClientRuntime,
     clients::Clients,
     connection::STEP,
     context::ServerContext,
@@ -51,6 +53,7 @@ pub struct Setup {
     pub pass_limit_per_s: u32,
     /// At 4 or less, any increasing counters are valid work, which costs as much to verify.
     pub record_difficulty: u32,
+    pub challenge_difficulty: u32,
     pub tuning: Tuning,
 }
 
@@ -70,6 +73,7 @@ pub struct Cluster {
     pub attacks: Vec<(usize, Box<dyn Attack>)>,
     pub history: History,
     pub rng: StdRng,
+    pub(crate) client_runtime: Option<ClientRuntime>,
     context: deterministic::Context,
     start_count: u64,
 }
@@ -106,8 +110,14 @@ impl Setup {
             mailbox_bits: 2,
             pass_limit_per_s: 1_000_000,
             record_difficulty: 4,
+            challenge_difficulty: Parameters::new(2).challenge_difficulty,
             tuning: Tuning::default(),
         }
+    }
+
+    /// With periods of the default length, and a registration whose work is quick to solve.
+    pub fn for_real_clients(roster_size: usize) -> Self {
+        Self { period_ms: DEFAULT_PERIOD_MS, challenge_difficulty: 4, ..Self::new(roster_size) }
     }
 
     /// Starts the founders and runs `scenario`.
@@ -132,6 +142,8 @@ impl Cluster {
         let Setup { record_difficulty, pass_limit_per_s, .. } = setup;
         let settings = SlotSettings { record_difficulty, pass_limit_per_s, ..SlotSettings::LOCAL };
         let parameters = Parameters::new(setup.mailbox_bits).with_mixes(create_mixes(2), settings);
+        let parameters =
+            Parameters { challenge_difficulty: setup.challenge_difficulty, ..parameters };
         let create_keys =
             |count, seed| TestNetwork::with_parameters(count, parameters.clone(), schedule, seed);
         let (mut keys, mut others) = (
@@ -163,6 +175,7 @@ impl Cluster {
             exit: Exit::default(),
             attacks: Vec::new(),
             history: History::default(),
+            client_runtime: None,
             start_count: 0,
             setup,
             keys,
@@ -182,7 +195,7 @@ impl Cluster {
     }
 
     /// `server` runs.
-    pub fn get_machine(&self, server: usize) -> &Machine {
+    pub fn get_machine(&self, server: usize) -> &Arc<Machine> {
         &self.servers[server].process.as_ref().unwrap().machine
     }
 
@@ -372,8 +385,13 @@ impl Cluster {
             .is_some()
     }
 
-    /// A server that stops with an error is started again, as its service manager would.
     async fn run_step(&mut self) {
+        self.run_server_step().await;
+        self.run_client_tasks();
+    }
+
+    /// A server that stops with an error is started again, as its service manager would.
+    pub(crate) async fn run_server_step(&mut self) {
         self.context.sleep(STEP).await;
         self.peers.lock().deliver_due_messages(self.context.current());
         self.run_attacks();

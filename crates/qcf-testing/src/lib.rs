@@ -1,10 +1,12 @@
-//! A seeded simulation of real replicas: consensus engine, ledger, store and recovery on the
+//! A seeded simulation of real replicas and clients. The replicas run on the
 //! deterministic runtime, with the hardware, the network, the clocks and the power under the test's
 //! control. `docs/simulation.md` describes the model.
 //!
 //! Only tests may depend on this crate: it installs a global allocator.
+#![cfg(feature = "simulation")]
 
 pub mod byzantine;
+mod client_runtime;
 pub mod clients;
 pub mod cluster;
 pub mod connection;
@@ -19,4 +21,6 @@ pub mod machine;
 pub mod network;
 pub mod operators;
 pub mod task;
+pub mod transport;
+pub mod user;
 pub mod vote_storage;
