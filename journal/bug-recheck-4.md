@@ -1,15 +1,16 @@
-# recheck-4: symbolic links in the key directory defeated an erasure (in part open)
+# recheck-4: symbolic links in the key directory defeated an erasure
 
 **Found by** a model-run test of the fix for [circuit-1](bug-circuit-1.md).
 
-**How it showed.** If `rosters` was a link to a read-only directory, the server exited at a handover and at every start. If `roster.key` was a link, its target kept the old share. `server check` passed both.
+**How it showed.** If `rosters` was a link to a read-only directory, the server exited at a handover and at every start. If `roster.key` was a link, its target kept the old share.
 
-**Cause.** The erasure follows no link.
+**Cause.** The erasure followed no link.
 
-**Fix.** It makes a linked parent writable. `server check` fails for a linked key file.
+**Fix.** It makes a linked parent writable. `DurableFile::erase` overwrites and removes the regular file that a key file links to. Two cases follow no link, since they could destroy something else:
+an entry whose name is not that of a key file, for which `server check` fails, and a `roster.key` whose roster version is not that of its directory, which is a copied link.
 
-**Cost.** None.
+**Not chosen.** Refusing a linked key file at the start. It would stop a server that ran before the upgrade, and leave the share where it is.
 
-**What remains.** The target of a linked key file is not overwritten. Following the link was not tried, since it could destroy a file outside the key directory, or the current share through a copied link.
+**Cost.** An erasure reads `roster.key` once more.
 
-**Tests.** `linked_directory_is_made_writable_and_a_linked_file_fails_the_check`, seen to fail without the fix. `erasure_overwrites_the_target_of_a_linked_file` is expected to fail.
+**Tests.** `erasure_overwrites_the_target_of_a_linked_file`, which was an expected failure, `linked_share_is_erased_with_its_roster_and_not_through_a_copied_link` and `erasure_of_a_directory_follows_no_link`.

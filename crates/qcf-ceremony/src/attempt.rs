@@ -1,32 +1,31 @@
 //! What one member keeps on disk about one ceremony, in the order in which it is written.
 
 use std::{
-    fs::{File, ReadDir, TryLockError},
-    io::ErrorKind,
-    path::PathBuf,
+    fs::{File, TryLockError},
+    path::{Path, PathBuf},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, multisig};
+use qcf_io::files::{DurableFile, list_directory};
 use qcf_protocol::{Handover, Roster};
 use rand::RngExt;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{
-    Error, RosterKeys,
-    files::erase_path,
-    key_file::{is_damaged, read_private, write_private},
-};
+use crate::{Error, RosterKeys, files::erase_path, key_directory::omit_damaged};
 
 /// The source of the signing key and the dealt polynomial, erased when the ceremony completes.
 const SEED_FILE: &str = "seed.key";
 /// The roster, the signing key and the share, written before the endorsement is sent.
 const KEY_FILE: &str = "roster.key";
 const ENDORSEMENT_FILE: &str = "endorsements";
-/// The [`Terms`] of a reshare, written before any secret.
-const TERMS_FILE: &str = "terms";
+/// Two copies of the [`Terms`] of a reshare, written before any secret. Without them, only the next
+/// handover would erase the share of an abandoned reshare.
+const TERMS_FILES: [&str; 2] = ["terms", "terms-copy"];
 /// Exists while the operator consents to the handover to this ceremony's roster.
 const CONSENT_FILE: &str = "consent";
+const FILE_NAMES: [&str; 6] =
+    [CONSENT_FILE, SEED_FILE, KEY_FILE, ENDORSEMENT_FILE, TERMS_FILES[1], TERMS_FILES[0]];
 
 #[derive(PartialEq, Eq)]
 pub(crate) struct Attempt {
@@ -64,23 +63,23 @@ impl Attempt {
     }
 
     pub fn load_or_create_seed(&self) -> Result<Zeroizing<[u8; 32]>, Error> {
-        let path = self.path.join(SEED_FILE);
-        if let Some(seed) = read_private(&path)? {
+        let file = self.get_file(SEED_FILE);
+        if let Some(seed) = file.read()? {
             return Ok(Zeroizing::new(seed));
         }
         let seed: Zeroizing<[u8; 32]> = Zeroizing::new(rand::rng().random());
-        write_private(&path, &*seed)?;
+        file.write(&*seed)?;
         Ok(seed)
     }
 
     pub fn store_keys(&self, roster: &Roster, keys: &RosterKeys) -> Result<(), Error> {
         let stored = StoredKeys { signing_key: *keys.signing_key.to_bytes(), share: *keys.share };
-        write_private(&self.path.join(KEY_FILE), &(roster, stored))
+        Ok(self.get_file(KEY_FILE).write(&(roster, stored))?)
     }
 
     pub fn load_keys(&self) -> Result<Option<(Roster, RosterKeys)>, Error> {
         let path = self.path.join(KEY_FILE);
-        let Some((roster, stored)) = read_private::<(Roster, StoredKeys)>(&path)? else {
+        let Some((roster, stored)) = DurableFile::new(&path).read::<(Roster, StoredKeys)>()? else {
             return Ok(None);
         };
         let signing_key = multisig::SigningKey::from_bytes(&stored.signing_key)
@@ -89,17 +88,16 @@ impl Attempt {
     }
 
     pub fn has_damaged_keys(&self) -> Result<bool, Error> {
-        is_damaged(&self.path.join(KEY_FILE))
+        Ok(self.get_file(KEY_FILE).is_damaged()?)
     }
 
     /// The files need not exist.
-    pub fn list_files(&self) -> [PathBuf; 5] {
-        [SEED_FILE, KEY_FILE, ENDORSEMENT_FILE, TERMS_FILE, CONSENT_FILE]
-            .map(|name| self.path.join(name))
+    pub fn list_files(&self) -> [DurableFile; FILE_NAMES.len()] {
+        FILE_NAMES.map(|name| self.get_file(name))
     }
 
     pub fn store_endorsements(&self, endorsements: &[ed25519::Signature]) -> Result<(), Error> {
-        write_private(&self.path.join(ENDORSEMENT_FILE), &endorsements)
+        Ok(self.get_file(ENDORSEMENT_FILE).write(&endorsements)?)
     }
 
     /// Completes the ceremony with a verified result that another member obtained.
@@ -117,26 +115,29 @@ impl Attempt {
 
     /// Returns the result if the ceremony has completed.
     pub fn load_result(&self) -> Result<Option<Handover>, Error> {
-        let endorsements = read_private(&self.path.join(ENDORSEMENT_FILE))?;
+        let endorsements = self.get_file(ENDORSEMENT_FILE).read()?;
         let stored = self.load_keys()?.zip(endorsements);
         Ok(stored.map(|((roster, _), endorsements)| Handover { roster, endorsements }))
     }
 
     pub fn store_terms(&self, terms: &Terms) -> Result<(), Error> {
-        write_private(&self.path.join(TERMS_FILE), terms)
+        TERMS_FILES.iter().try_for_each(|name| Ok(self.get_file(name).write(terms)?))
     }
 
-    /// Returns `None` for a founding, for a reshare of a version 1 proposal, and for a damaged file.
+    /// Returns `None` for a founding, for a reshare of a version 1 proposal, and if both copies are damaged.
     /// Such an attempt is never pending, and is erased at the next handover.
     pub fn load_terms(&self) -> Result<Option<Terms>, Error> {
-        match read_private(&self.path.join(TERMS_FILE)) {
-            Err(Error::InvalidFile { .. }) => Ok(None),
-            result => result,
-        }
+        let load_copy = |name| omit_damaged(self.get_file(name).read().map_err(Error::from));
+        TERMS_FILES.into_iter().find_map(|name| load_copy(name).transpose()).transpose()
+    }
+
+    /// Replaces a damaged copy of the terms, or one that an earlier release did not write.
+    pub fn restore_terms(&self) -> Result<(), Error> {
+        self.load_terms()?.map_or(Ok(()), |terms| self.store_terms(&terms))
     }
 
     pub fn store_consent(&self) -> Result<(), Error> {
-        write_private(&self.path.join(CONSENT_FILE), &())
+        Ok(self.get_file(CONSENT_FILE).write(&())?)
     }
 
     pub fn has_consent(&self) -> Result<bool, Error> {
@@ -145,34 +146,48 @@ impl Attempt {
     }
 
     pub fn erase_consent(&self) -> Result<(), Error> {
-        erase_path(&self.path.join(CONSENT_FILE))
+        Ok(self.get_file(CONSENT_FILE).erase()?)
     }
 
     pub fn erase_seed(&self) -> Result<(), Error> {
-        erase_path(&self.path.join(SEED_FILE))
+        Ok(self.get_file(SEED_FILE).erase()?)
     }
 
     /// Erases the terms last, since they show a later call that an interrupted erasure is due.
     pub fn erase(&self) -> Result<(), Error> {
+        let version = parse_roster_version(&self.path);
+        // A copied link may lead to the keys of another roster.
+        if matches!(self.load_keys(), Ok(Some((roster, _))) if Some(roster.version) != version) {
+            erase_path(&self.path.join(KEY_FILE))?;
+        }
         self.erase_consent()?;
-        self.list_entries()?
-            .iter()
-            .filter(|path| !path.ends_with(TERMS_FILE))
-            .try_for_each(|path| erase_path(path))?;
+        let entries = self.list_entries()?;
+        entries.iter().filter(|path| !is_key_file(path)).try_for_each(|path| erase_path(path))?;
+        self.list_files().iter().try_for_each(DurableFile::erase)?;
         erase_path(&self.path)
     }
 
     /// Returns whether an erasure was interrupted at its last file.
     pub fn has_only_damaged_terms(&self) -> Result<bool, Error> {
-        let path = self.path.join(TERMS_FILE);
-        Ok(is_damaged(&path)? && self.list_entries()? == [path])
+        let file = self.get_file(TERMS_FILES[0]);
+        Ok(file.is_damaged()? && self.list_entries()? == [file.get_path()])
+    }
+
+    fn get_file(&self, name: &str) -> DurableFile {
+        DurableFile::new(self.path.join(name))
     }
 
     fn list_entries(&self) -> Result<Vec<PathBuf>, Error> {
-        let list_paths = |entries: ReadDir| entries.map(|entry| Ok(entry?.path())).collect();
-        match self.path.read_dir().and_then(list_paths) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            result => result.map_err(Error::wrap_io(&self.path)),
-        }
+        list_directory(&self.path).map_err(Error::wrap_io(&self.path))
     }
+}
+
+/// Returns whether `path` has the name of a file of an attempt.
+pub(crate) fn is_key_file(path: &Path) -> bool {
+    FILE_NAMES.iter().any(|name| path.ends_with(name))
+}
+
+/// Returns the roster version in the name of an attempt's directory.
+pub(crate) fn parse_roster_version(path: &Path) -> Option<u32> {
+    path.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
 }

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use qcf_io::files::DocumentError;
+use qcf_io::files::{DocumentError, DurableFileError};
 use qcf_protocol::VerifyError;
 
 use crate::progress::Progress;
@@ -54,6 +54,20 @@ impl Error {
 impl From<VerifyError> for Error {
     fn from(error: VerifyError) -> Self {
         Self::Invalid(error.to_string())
+    }
+}
+
+impl From<DurableFileError> for Error {
+    fn from(error: DurableFileError) -> Self {
+        match error {
+            DurableFileError::Damaged { path, damage } => {
+                Self::InvalidFile { path, reason: damage.to_string() }
+            }
+            DurableFileError::Inaccessible { path, source } => Self::Io { path, source },
+            DurableFileError::UnsupportedVersion { path, version } => {
+                Self::UnsupportedVersion { path, version }
+            }
+        }
     }
 }
 

@@ -1,15 +1,16 @@
 //! Durable, versioned files: private binary ones for keys, and TOML ones that operators exchange.
 
 use std::{
-    fs::{self, DirBuilder, OpenOptions, Permissions},
-    io::{self, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    fs::{self, DirBuilder},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::Path,
 };
 
 use qcf_crypto::ed25519;
 use qcf_io::files::{
-    read_document, read_network_file, sync_parent, verify_network_file, write_atomically,
+    self, DurableFile, read_document, read_network_file, sync_parent, verify_network_file,
+    write_atomically,
 };
 use qcf_protocol::Network;
 use rustix::{
@@ -19,10 +20,7 @@ use rustix::{
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
-use crate::{
-    Error,
-    key_file::{read_required, write_private},
-};
+use crate::{Error, attempt::is_key_file};
 
 /// A TOML file that operators exchange. It holds no secret.
 pub trait Document: Serialize + DeserializeOwned {
@@ -81,11 +79,14 @@ pub(crate) fn create_signing_key(path: &Path) -> Result<(), Error> {
     if path.try_exists().map_err(Error::wrap_io(path))? {
         return Ok(());
     }
-    write_private(path, &*ed25519::SigningKey::generate(&mut rand::rng()).to_bytes())
+    Ok(DurableFile::new(path)
+        .write(&*ed25519::SigningKey::generate(&mut rand::rng()).to_bytes())?)
 }
 
 pub(crate) fn load_signing_key(path: &Path) -> Result<ed25519::SigningKey, Error> {
-    let seed = read_required(path)?;
+    let missing =
+        || Error::wrap_io(path)(io::Error::new(io::ErrorKind::NotFound, "no such key file"));
+    let seed = DurableFile::new(path).read()?.ok_or_else(missing)?;
     Ok(ed25519::SigningKey::from_bytes(&Zeroizing::new(seed)))
 }
 
@@ -98,10 +99,7 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<(), Error> {
 
 /// Overwrites with zeros and removes the file or directory tree at `path`, if it exists.
 pub(crate) fn erase_path(path: &Path) -> Result<(), Error> {
-    match erase_existing_path(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.map_err(Error::wrap_io(path)),
-    }
+    files::erase_path(path).map_err(Error::wrap_io(path))
 }
 
 /// Fails if [`erase_path`] would fail at or below `path` for the user `user_id`. Modes do not count,
@@ -122,7 +120,7 @@ pub(crate) fn check_erasable(path: &Path, user_id: u32) -> Result<(), Error> {
         "it is on a read-only mount".into()
     } else if access(path, Access::WRITE_OK) == Err(Errno::PERM) {
         "it is immutable".into()
-    } else if path.is_symlink() && !metadata.is_dir() {
+    } else if path.is_symlink() && !metadata.is_dir() && !is_key_file(path) {
         "it is a symbolic link, whose target would remain".into()
     } else if metadata.is_dir() {
         let mut entries = fs::read_dir(path).map_err(Error::wrap_io(path))?;
@@ -135,40 +133,12 @@ pub(crate) fn check_erasable(path: &Path, user_id: u32) -> Result<(), Error> {
     Err(Error::Invalid(format!("the server cannot erase {}: {cause}", path.display())))
 }
 
-fn grant_owner_access(path: &Path) -> io::Result<fs::Metadata> {
-    let metadata = fs::symlink_metadata(path)?;
-    let mode = if metadata.is_dir() { 0o700 } else { 0o600 };
-    if !metadata.is_symlink() && metadata.permissions().mode() & mode != mode {
-        // The operator may have made it read-only. If it has another owner, the erasure decides.
-        let _ = fs::set_permissions(path, Permissions::from_mode(mode));
-    }
-    Ok(metadata)
-}
-
-fn erase_existing_path(path: &Path) -> io::Result<()> {
-    let metadata = grant_owner_access(path)?;
-    // The removal writes to the parent.
-    let _ = path.parent().map(|parent| grant_owner_access(&parent.canonicalize()?));
-    if metadata.is_dir() {
-        for entry in fs::read_dir(path)? {
-            erase_path(&entry?.path()).map_err(io::Error::other)?;
-        }
-        fs::remove_dir(path)?;
-    } else {
-        if metadata.is_file() {
-            let mut file = OpenOptions::new().write(true).open(path)?;
-            // The kernel would first read a page that is written in part, which fails on a bad sector.
-            file.write_all(&vec![0; metadata.len().next_multiple_of(4096) as usize])?;
-            file.sync_all()?;
-        }
-        fs::remove_file(path)?;
-    }
-    sync_parent(path)
-}
-
 #[cfg(test)]
 mod tests {
-    use std::{fs::File, os::unix::fs::symlink};
+    use std::{
+        fs::Permissions,
+        os::unix::fs::{PermissionsExt, symlink},
+    };
 
     use super::*;
 
@@ -186,7 +156,7 @@ mod tests {
     }
 
     #[test]
-    fn linked_directory_is_made_writable_and_a_linked_file_fails_the_check() {
+    fn linked_directory_is_made_writable_and_only_a_linked_foreign_file_fails_the_check() {
         let root = tempfile::tempdir().unwrap();
         let [directory, link] = ["volume", "rosters"].map(|name| root.path().join(name));
         fs::create_dir_all(directory.join("0-retired")).unwrap();
@@ -198,8 +168,10 @@ mod tests {
         assert_eq!(fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
         fs::write(root.path().join("share"), b"secret").unwrap();
         symlink(root.path().join("share"), link.join("roster.key")).unwrap();
+        check_erasable(&link, 0).unwrap();
+        fs::rename(link.join("roster.key"), link.join("roster.bak")).unwrap();
         let message = check_erasable(&link, 0).unwrap_err().to_string();
-        assert!(message.contains("roster.key: it is a symbolic link"), "{message}");
+        assert!(message.contains("roster.bak: it is a symbolic link"), "{message}");
     }
 
     #[test]
@@ -210,48 +182,5 @@ mod tests {
         check_erasable(root.path(), 0).unwrap();
         fs::rename(root.path().join("lost+found"), root.path().join("0-retired")).unwrap();
         check_erasable(root.path(), 0).unwrap_err();
-    }
-
-    /// The open part of recheck-4.
-    #[test]
-    #[should_panic(expected = "the target still holds the secret")]
-    fn erasure_overwrites_the_target_of_a_linked_file() {
-        let directory = tempfile::tempdir().unwrap();
-        let [target, link] = ["share", "roster.key"].map(|name| directory.path().join(name));
-        fs::write(&target, b"secret").unwrap();
-        symlink(&target, &link).unwrap();
-        erase_path(&link).unwrap();
-        assert!(fs::read(target).unwrap() != b"secret", "the target still holds the secret");
-    }
-
-    #[test]
-    fn erasure_of_one_file_makes_its_directory_writable() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("endorsements");
-        fs::write(&path, b"secret").unwrap();
-        fs::set_permissions(&directory, Permissions::from_mode(0o500)).unwrap();
-        erase_path(&path).unwrap();
-        assert!(!path.exists());
-        // Root may write regardless of the mode.
-        assert_eq!(fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
-    }
-
-    #[test]
-    fn read_only_file_in_a_read_only_directory_is_erased() {
-        let root = tempfile::tempdir().unwrap();
-        let directory = root.path().join("roster");
-        let path = directory.join("roster.key");
-        fs::create_dir(&directory).unwrap();
-        fs::write(&path, b"secret").unwrap();
-        let handles = [(&path, 0o400), (&directory, 0o500)].map(|(path, mode)| {
-            fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
-            File::open(path).unwrap()
-        });
-        erase_path(&directory).unwrap();
-        assert!(!directory.exists());
-        assert!(io::read_to_string(&handles[0]).unwrap().bytes().all(|byte| byte == 0));
-        // Root may write regardless of the mode.
-        let modes = handles.map(|handle| handle.metadata().unwrap().permissions().mode() & 0o777);
-        assert_eq!(modes, [0o600, 0o700]);
     }
 }

@@ -11,26 +11,23 @@
 
 use std::{
     fs::{self, File},
-    io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, multisig};
-use qcf_io::files::write_atomically;
+use qcf_io::files::{DurableFile, is_media_error, list_directory, write_atomically};
 use qcf_protocol::{Config, EpochTransition, Network, Roster};
-use qcf_store::is_media_error;
 use zeroize::Zeroizing;
 
 use crate::{
     Error,
-    attempt::{Attempt, Terms},
+    attempt::{Attempt, Terms, parse_roster_version},
     files::{
         check_erasable, create_private_directory, create_signing_key, load_network,
         load_signing_key,
     },
-    key_file::{is_damaged, read_private, repair_file, write_private},
     plan::Plan,
 };
 
@@ -119,8 +116,8 @@ impl KeyDirectory {
         if omit_damaged(self.load_network())?.is_some_and(|it| it.get_id() != network.get_id()) {
             return Err(create_error(NETWORK_FILE));
         }
-        let path = self.get_vote_directory().join(VOTE_NETWORK_FILE);
-        match omit_damaged(read_private::<Digest>(&path))? {
+        let file = DurableFile::new(self.get_vote_directory().join(VOTE_NETWORK_FILE));
+        match omit_damaged(file.read::<Digest>().map_err(Error::from))? {
             Some(id) if id != *network.get_id() => Err(create_error(VOTE_DIRECTORY)),
             _ => Ok(()),
         }
@@ -129,7 +126,8 @@ impl KeyDirectory {
     /// Records that the vote journal is of `network`, which has passed [`Self::check_network`]. The
     /// engine would replay a journal of any network. The journal's directory must exist.
     pub fn save_vote_network(&self, network: &Network) -> Result<(), Error> {
-        write_private(&self.get_vote_directory().join(VOTE_NETWORK_FILE), network.get_id())
+        Ok(DurableFile::new(self.get_vote_directory().join(VOTE_NETWORK_FILE))
+            .write(network.get_id())?)
     }
 
     /// Returns `None` if this server is not a member of `roster` or has lost its keys. A damaged
@@ -206,16 +204,24 @@ impl KeyDirectory {
     pub fn list_damaged_files(&self) -> Result<Vec<PathBuf>, Error> {
         let attempts = self.list_attempts(|_| true)?;
         let attempt_files = attempts.iter().flat_map(|(_, attempt)| attempt.list_files());
-        let paths = [IDENTITY_FILE, RESTORE_FILE].map(|name| self.path.join(name));
-        let keep_damaged =
-            |path: PathBuf| is_damaged(&path).map(|it| it.then_some(path)).transpose();
-        paths.into_iter().chain(attempt_files).filter_map(keep_damaged).collect()
+        let files = [IDENTITY_FILE, RESTORE_FILE].map(|name| self.get_file(name));
+        let mut paths = Vec::new();
+        for file in files.into_iter().chain(attempt_files) {
+            paths.extend(file.is_damaged()?.then(|| file.get_path().to_owned()));
+        }
+        Ok(paths)
     }
 
     /// Rewrites each key file that has one flipped bit, and logs those with more damage.
     pub fn repair_files(&self) -> Result<(), Error> {
+        for (_, attempt) in self.list_attempts(|_| true)? {
+            // The server runs without the second copy, as on a read-only mount.
+            if let Err(error) = attempt.restore_terms() {
+                tracing::error!(%error, "cannot store both copies of the terms of a reshare");
+            }
+        }
         for path in self.list_damaged_files()? {
-            match repair_file(&path)? {
+            match DurableFile::new(&path).repair()? {
                 true => tracing::warn!(path = %path.display(), "corrected a bit of a key file"),
                 false => tracing::error!(path = %path.display(), "a key file is damaged"),
             }
@@ -289,14 +295,14 @@ impl KeyDirectory {
 
     /// A damaged mark counts as [`RestoreMark::Pending`].
     pub fn load_restore_mark(&self) -> Result<Option<RestoreMark>, Error> {
-        match read_private(&self.path.join(RESTORE_FILE)) {
+        match self.get_file(RESTORE_FILE).read().map_err(Error::from) {
             Err(Error::InvalidFile { .. }) => Ok(Some(RestoreMark::Pending)),
             result => result,
         }
     }
 
     pub fn save_restore_mark(&self, mark: RestoreMark) -> Result<(), Error> {
-        write_private(&self.path.join(RESTORE_FILE), &mark)
+        Ok(self.get_file(RESTORE_FILE).write(&mark)?)
     }
 
     /// The directory may not exist yet.
@@ -362,6 +368,10 @@ impl KeyDirectory {
         Ok(Attempt::new(path))
     }
 
+    fn get_file(&self, name: &str) -> DurableFile {
+        DurableFile::new(self.path.join(name))
+    }
+
     fn get_attempt_path(&self, plan: &Plan) -> PathBuf {
         self.path.join(ROSTER_DIRECTORY).join(format!("{}-{}", plan.get_roster_version(), plan.id))
     }
@@ -369,19 +379,16 @@ impl KeyDirectory {
     /// Returns each attempt whose roster version passes `filter`, with that version.
     fn list_attempts(&self, filter: impl Fn(u32) -> bool) -> Result<Vec<(u32, Attempt)>, Error> {
         let parent = self.path.join(ROSTER_DIRECTORY);
-        let entries = match fs::read_dir(&parent).and_then(Iterator::collect) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            result => result.map_err(Error::wrap_io(&parent))?,
-        };
-        let parse_entry = |entry: fs::DirEntry| {
-            let version = entry.file_name().to_str()?.split_once('-')?.0.parse().ok()?;
-            filter(version).then(|| (version, Attempt::new(entry.path())))
+        let entries = list_directory(&parent).map_err(Error::wrap_io(&parent))?;
+        let parse_entry = |path: PathBuf| {
+            let version = parse_roster_version(&path)?;
+            filter(version).then(|| (version, Attempt::new(path)))
         };
         Ok(entries.into_iter().filter_map(parse_entry).collect())
     }
 }
 
-fn omit_damaged<T>(result: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+pub(crate) fn omit_damaged<T>(result: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::InvalidFile { .. }) => Ok(None),
         result => result,

@@ -17,7 +17,6 @@ mod files;
 mod founding;
 mod handover_size;
 mod key_directory;
-mod key_file;
 mod machine;
 mod message;
 mod plan;

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use commonware_codec::{Decode, Read};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{Crc32, sha256};
-use qcf_store::is_media_error;
+use qcf_io::files::is_media_error;
 
 use crate::{
     engine::RETAINED_VIEW_COUNT,

@@ -2,7 +2,7 @@
 
 use std::{fs::OpenOptions, io, ops::Range, path::Path};
 
-use rustix::io::Errno;
+pub use qcf_io::files::is_media_error;
 
 #[cfg(not(feature = "fault-injection"))]
 pub(crate) use std::fs::{File, create_dir_all, remove_file, rename};
@@ -30,11 +30,6 @@ pub(crate) fn open_uncached(path: &Path) -> io::Result<File> {
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn open_uncached(_path: &Path) -> io::Result<File> {
     Err(io::ErrorKind::Unsupported.into())
-}
-
-/// Returns whether `error` reports a bad sector, or a bad checksum of the file system.
-pub fn is_media_error(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 /// Returns whether `buffer` was filled from the page cache. If not, the kernel starts the disk

@@ -147,7 +147,6 @@ fn operators_refuse_a_past_or_distant_expiry_and_a_stalled_ceremony_ends_at_it()
 
 /// See `journal/bug-signer-6.md`.
 #[test]
-#[should_panic(expected = "the share of the abandoned reshare is still on disk")]
 fn abandoned_reshare_with_damaged_terms_is_erased() {
     let servers = create_servers(4);
     let network = run_founding(&servers);
@@ -159,4 +158,20 @@ fn abandoned_reshare_with_damaged_terms_is_erased() {
     let superseding = Config { epoch: 1, ..network.get_config().clone() };
     server.keys.erase_abandoned_keys(&superseding, u64::MAX).unwrap();
     assert!(!server.has_on_disk(&share), "the share of the abandoned reshare is still on disk");
+}
+
+#[test]
+fn start_restores_either_copy_of_the_terms_from_the_other() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
+    let server = &servers[0];
+    let path = server.list_key_files().into_iter().find(|path| path.ends_with("terms")).unwrap();
+    let (copy_path, expected) = (path.with_file_name("terms-copy"), fs::read(&path).unwrap());
+    // An earlier release wrote no copy.
+    fs::remove_file(&copy_path).unwrap();
+    server.keys.repair_files().unwrap();
+    fs::write(&path, "damaged").unwrap();
+    server.keys.repair_files().unwrap();
+    assert!([path, copy_path].iter().all(|path| fs::read(path).unwrap() == expected));
 }

@@ -114,9 +114,32 @@ fn failed_erasure_of_an_expired_reshare_keeps_its_terms_for_the_next() {
         assert!(result.is_err() && terms.exists(), "file {index}");
     }
     fs::write(&terms, [0; 85]).unwrap();
-    for name in ["roster.key", "endorsements"] {
+    for name in ["roster.key", "endorsements", "terms-copy"] {
         let _ = fs::remove_file(terms.with_file_name(name));
     }
     server.keys.erase_abandoned_keys(network.get_config(), 0).unwrap();
     assert!(!terms.parent().unwrap().exists());
+}
+
+#[test]
+fn linked_share_is_erased_with_its_roster_and_not_through_a_copied_link() {
+    let (server, roster, path) = found_server();
+    let target = server.get_path("linked-share");
+    fs::rename(&path, &target).unwrap();
+    let copied_link = path.parent().unwrap().with_file_name("1-copy").join("roster.key");
+    fs::create_dir(copied_link.parent().unwrap()).unwrap();
+    for link in [&path, &copied_link] {
+        std::os::unix::fs::symlink(&target, link).unwrap();
+    }
+    let handle = fs::File::open(&target).unwrap();
+    let hidden_path = server.get_path("hidden");
+    fs::rename(path.parent().unwrap(), &hidden_path).unwrap();
+    let later_roster = Roster { version: 2, ..roster.clone() };
+    server.keys.erase_retired_keys(&later_roster).unwrap();
+    fs::rename(hidden_path, path.parent().unwrap()).unwrap();
+    assert!(!copied_link.is_symlink() && server.keys.load_roster_keys(&roster).unwrap().is_some());
+
+    server.keys.erase_retired_keys(&later_roster).unwrap();
+    let content = qcf_io::files::read_bytes(handle, 1 << 20).unwrap();
+    assert!(content.iter().all(|&byte| byte == 0), "the target still holds the share");
 }

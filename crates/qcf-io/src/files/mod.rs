@@ -1,17 +1,25 @@
-//! Bounded reads of the files that people hand to qcf, and atomic writes. Any file may hold a secret.
+//! Bounded reads of the files that people hand to qcf, atomic writes, and checksummed files. Any file may hold a secret.
 
+#[cfg(unix)]
+mod durable;
+#[cfg(unix)]
+mod erase;
 mod network;
 #[cfg(unix)]
 mod write;
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use zeroize::Zeroizing;
 
+#[cfg(unix)]
+pub use self::durable::{Damage, DurableFile, DurableFileError, correct_bit, is_media_error};
+#[cfg(unix)]
+pub use self::erase::erase_path;
 pub use self::network::{DocumentError, read_document, read_network_file, verify_network_file};
 #[cfg(unix)]
 pub use self::write::{check_parent_is_writable, create_atomically, sync_parent, write_atomically};
@@ -20,6 +28,22 @@ pub use self::write::{check_parent_is_writable, create_atomically, sync_parent, 
 pub const MAX_SETTINGS_FILE_SIZE: usize = 1024 * 1024;
 /// Input up to this size is read without a reallocation, which would leave a copy in memory.
 const INITIAL_CAPACITY: usize = 64 * 1024;
+
+/// Turns `NotFound`, and no other error, into `None`.
+pub fn omit_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the sorted paths of the entries of `directory`. A missing directory has none.
+pub fn list_directory(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let list = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
+    let mut paths: Vec<_> = omit_missing(list())?.unwrap_or_default();
+    paths.sort_unstable();
+    Ok(paths)
+}
 
 /// Reads `source` to its end. Fails as soon as it has more than `max_size` bytes.
 pub fn read_bytes(source: impl Read, max_size: usize) -> io::Result<Zeroizing<Vec<u8>>> {
