@@ -3,17 +3,16 @@
 
 use mail_auth::{common::headers::Writable, dkim::Canonicalization};
 use mail_parser::decoders::html::html_to_text;
-use mailparse::{
-    MailHeader, MailHeaderMap, ParsedContentType, ParsedMail, body::Body, parse_content_type,
-    parse_headers, parse_mail,
-};
+use mailparse::parse_headers;
 
 use super::{
+    decodings::has_ticket_number_in_unknown_charset,
+    entity::{Entity, decode_charset},
     headers::Headers,
     signed_data::extract_signed_content,
     wording::{has_ticket_number, is_classification_label, is_invisible, remove_images},
 };
-use crate::proof::{MAX_DECODED_HEADER_BYTES, ProofText};
+use crate::proof::ProofText;
 
 /// How the MIME preambles of mail programs begin, as lower-case letters.
 const PREAMBLE_PREFIXES: [&str; 6] = [
@@ -68,141 +67,89 @@ pub(super) fn canonicalize_body(raw_message: &[u8]) -> Option<Vec<u8>> {
     Some(message)
 }
 
-/// Returns the first part of `entity`, if that is text, hides no ticket number, and no later part has one.
-fn find_first_text(entity: &[u8], opens_signed_data: bool) -> Option<String> {
-    let leaf = find_first_leaf(entity)?;
-    let part = parse_leaf(leaf)?;
+/// Returns the first part of `bytes`, if that is text, hides no ticket number, and no later part has one.
+fn find_first_text(bytes: &[u8], opens_signed_data: bool) -> Option<String> {
+    let (entity, part) = (Entity::parse(bytes)?, find_first_leaf(bytes)?);
     // A responder may close a stranger's multipart, with a line of dashes or his name.
-    let is_multipart = leaf.len() < entity.len();
-    if is_multipart && has_hidden_ticket_number(&entity[parse_headers(entity).ok()?.1..]) {
+    if entity.is_multipart() && has_hidden_ticket_number(entity.body) {
         return None;
     }
     let mut leaves = Vec::new();
     collect_leaves(entity, MAX_MULTIPART_DEPTH, &mut leaves)?;
-    for later_leaf in leaves.iter().skip(1) {
-        let part = parse_leaf(later_leaf)?;
-        if part.ctype.mimetype.starts_with("text/") && has_ticket_number(&decode_text_part(&part)?)
-        {
+    for later_part in leaves.iter().skip(1).filter(|it| it.is_text()) {
+        if has_ticket_number(&decode_text_part(later_part)?) {
             return None;
         }
     }
-    match part.ctype.mimetype.as_str() {
-        "text/plain" | "text/html"
-            if has_hidden_ticket_number(&leaf[parse_headers(leaf).ok()?.1..]) =>
-        {
-            None
-        }
+    match part.content_type.mimetype.as_str() {
+        "text/plain" | "text/html" if has_hidden_ticket_number(part.body) => None,
         "text/plain" => Some(skip_cleartext_header(&decode_text_part(&part)?).to_owned()),
         "text/html" => decode_text_part(&part),
         "application/pkcs7-mime" | "application/x-pkcs7-mime" if opens_signed_data => {
-            find_first_text(&extract_signed_content(&part.get_body_raw().ok()?)?, false)
+            find_first_text(&extract_signed_content(&part.decode_body()?)?, false)
         }
         _ => None,
     }
 }
 
 /// Returns the displayed text of `part`, or `None` if it is undecodable or its source has a ticket number.
-fn decode_text_part(part: &ParsedMail) -> Option<String> {
-    // The library reads an encoding with white space or a comment as none.
-    let encoding = part.headers.get_first_value("Content-Transfer-Encoding");
-    let encoding = encoding.map(|value| remove_comments(&value).trim().to_lowercase());
-    let body = &part.raw_bytes[parse_headers(part.raw_bytes).ok()?.1..];
-    let (source, text) = match Body::new(body, &part.ctype, &encoding) {
-        Body::Base64(it) | Body::QuotedPrintable(it) => {
-            (it.get_decoded().ok()?, it.get_decoded_as_string().ok()?)
-        }
-        Body::SevenBit(it) | Body::EightBit(it) => (body.to_vec(), it.get_as_string().ok()?),
-        Body::Binary(it) => (body.to_vec(), it.get_as_string().ok()?),
-    };
-    if has_hidden_ticket_number(&source) {
+fn decode_text_part(part: &Entity) -> Option<String> {
+    let source = part.decode_body()?;
+    if has_hidden_ticket_number(&source)
+        || (!part.has_known_charset() && has_ticket_number_in_unknown_charset(&source))
+    {
         return None;
     }
-    Some(if part.ctype.mimetype == "text/html" { remove_markup(&text) } else { text })
+    let text = decode_charset(&source, &part.content_type.charset)?;
+    Some(if part.content_type.mimetype == "text/html" { remove_markup(&text) } else { text })
 }
 
-/// Parses an entity that is no multipart. The library reads a comment as part of the type or the charset.
-fn parse_leaf(leaf: &[u8]) -> Option<ParsedMail<'_>> {
-    let mut part = parse_mail(leaf).ok()?;
-    if let Some(value) = part.headers.get_first_value("Content-Type") {
-        part.ctype = parse_content_type(&remove_comments(&value));
-    }
-    Some(part)
-}
-
-/// Returns a MIME header's `value` with a space in place of each comment (RFC 5322, section 3.2.2).
-fn remove_comments(value: &str) -> String {
-    let (mut text, mut depth, mut is_quoted, mut is_escaped) = (String::new(), 0, false, false);
-    for character in value.chars() {
-        let was_in_comment = depth > 0;
-        match character {
-            _ if is_escaped => is_escaped = false,
-            '\\' => is_escaped = is_quoted || was_in_comment,
-            '"' if !was_in_comment => is_quoted = !is_quoted,
-            '(' if !is_quoted => depth += 1,
-            ')' if was_in_comment => depth -= 1,
-            _ => {}
-        }
-        if depth == 0 {
-            text.push(if was_in_comment { ' ' } else { character });
-        }
-    }
-    text
-}
-
-/// Returns the first entity that is no multipart. The library would parse every part, and read the
-/// input again at each level.
-pub(super) fn find_first_leaf(mut entity: &[u8]) -> Option<&[u8]> {
+/// Returns the first entity in `bytes` that is no multipart.
+pub(super) fn find_first_leaf(mut bytes: &[u8]) -> Option<Entity<'_>> {
     for _ in 0..=MAX_MULTIPART_DEPTH {
-        let (content_type, body) = split_entity(entity)?;
-        entity = match content_type.mimetype.strip_prefix("multipart") {
-            None => return Some(entity),
+        let entity = Entity::parse(bytes)?;
+        bytes = match entity.content_type.mimetype.as_str() {
+            _ if !entity.is_multipart() => return Some(entity),
             // Its parts are attached messages by default.
-            Some("/digest") => return None,
-            Some(_) => find_first_part(body, content_type.params.get("boundary")?)?,
+            "multipart/digest" => return None,
+            _ => find_first_part(entity.body, entity.get_boundary()?)?,
         };
     }
     None
 }
 
 /// Appends each entity that is no multipart to `leaves`. Fails if one is malformed, or lies below
-/// more than `max_depth` multiparts. The library would decode headers of any size, on 100 levels.
+/// more than `max_depth` multiparts, or if a multipart has no part.
 fn collect_leaves<'a>(
-    entity: &'a [u8],
+    entity: Entity<'a>,
     max_depth: usize,
-    leaves: &mut Vec<&'a [u8]>,
+    leaves: &mut Vec<Entity<'a>>,
 ) -> Option<()> {
-    let (content_type, body) = split_entity(entity)?;
-    if !content_type.mimetype.starts_with("multipart") {
+    if !entity.is_multipart() {
         leaves.push(entity);
         return Some(());
     }
-    let delimiter = format!("--{}", content_type.params.get("boundary")?).into_bytes();
-    let mut rest = split_at_line(body, &delimiter).1;
+    let boundary = entity.get_boundary()?;
+    let delimiter = format!("--{boundary}").into_bytes();
+    let (mut rest, initial_count) = (split_at_line(entity.body, &delimiter).1, leaves.len());
     // A closing delimiter does not end the search, since it may be in a stranger's text.
     while let Some(line_size) = rest.iter().position(|&byte| byte == b'\n') {
         let is_closing =
             rest[..=line_size].strip_prefix(&delimiter[..])?.trim_ascii_end().ends_with(b"--");
         let (part, next) = split_at_line(&rest[line_size + 1..], &delimiter);
         if !is_closing {
-            collect_leaves(part, max_depth.checked_sub(1)?, leaves)?;
+            let part = Entity::parse(part)?;
+            // If an inner boundary extends this one, this loop finds the inner parts.
+            let is_next = |inner: &str| next.starts_with(format!("--{inner}").as_bytes());
+            let is_split =
+                part.get_boundary().is_some_and(|it| it.len() > boundary.len() && is_next(it));
+            if !(part.is_multipart() && is_split) {
+                collect_leaves(part, max_depth.checked_sub(1)?, leaves)?;
+            }
         }
         rest = next;
     }
-    Some(())
-}
-
-/// Returns the type and the body of `entity`, unless a MIME header exceeds [`MAX_DECODED_HEADER_BYTES`].
-fn split_entity(entity: &[u8]) -> Option<(ParsedContentType, &[u8])> {
-    let (headers, body_offset) = parse_headers(entity).ok()?;
-    let decoded_headers =
-        ["Content-Type", "Content-Transfer-Encoding"].map(|name| headers.get_first_header(name));
-    let is_oversized =
-        |header: &&MailHeader| header.get_value_raw().len() > MAX_DECODED_HEADER_BYTES;
-    if decoded_headers.iter().flatten().any(is_oversized) {
-        return None;
-    }
-    let content_type = decoded_headers[0].map_or_else(String::new, MailHeader::get_value);
-    Some((parse_content_type(&content_type), &entity[body_offset..]))
+    (leaves.len() > initial_count).then_some(())
 }
 
 /// The MIME headers may be unsigned. Another type, charset or encoding could then move a responder's

@@ -7,16 +7,14 @@
 use std::collections::HashSet;
 
 use encoding_rs::{Encoding, mem::decode_latin1};
-use mailparse::{body::Body, parse_content_type};
 
 use super::{
     body::{has_hidden_ticket_number, remove_markup},
-    wording::has_ticket_number_after,
+    entity::{TransferEncoding, decode_charset},
+    wording::{has_ticket_number, has_ticket_number_after},
 };
 use crate::proof::ProofText;
 
-/// Any other value leaves the bytes unchanged.
-const TRANSFER_ENCODINGS: [&str; 3] = ["8bit", "quoted-printable", "base64"];
 /// The decoders of `mailparse` in which a character can have several bytes: UTF-7, and those of the
 /// WHATWG Encoding Standard, where GBK is GB18030. All others extend ASCII with single bytes.
 const MULTIBYTE_CHARSETS: [&str; 10] = [
@@ -39,7 +37,7 @@ pub(super) fn has_ticket_number_in_any_decoding(body: &[u8], proof: &ProofText) 
     let is_boundary = |it: char| !it.is_alphabetic() || proof_body.trim_end().ends_with(it);
     let has_match = |text: &str| has_ticket_number_after(text, is_boundary);
     let contents: HashSet<_> =
-        TRANSFER_ENCODINGS.iter().filter_map(|it| decode_transfer_encoding(body, it)).collect();
+        TransferEncoding::ALL.iter().filter_map(|it| it.decode(body)).collect();
     contents.iter().any(|content| {
         let texts = MULTIBYTE_CHARSETS.iter().filter_map(|it| decode_charset(content, it));
         // What a charset cannot decode is no white space in it.
@@ -53,27 +51,20 @@ pub(super) fn has_ticket_number_in_any_decoding(body: &[u8], proof: &ProofText) 
     })
 }
 
+/// Returns whether `content` may have a ticket number in a charset for which there is no decoder. Without
+/// its zero bytes, text in UTF-16 or UTF-32 is like that of a charset that extends ASCII.
+pub(super) fn has_ticket_number_in_unknown_charset(content: &[u8]) -> bool {
+    let text = replace_non_ascii(content).replace('\0', "");
+    has_undecodable_shift(content)
+        || has_ticket_number(&text)
+        || has_ticket_number(&remove_markup(&text))
+}
+
 /// Returns whether `content` may be in ISO-2022-KR, ISO-2022-CN or HZ-GB-2312, for which the library has
 /// no decoder. They write other characters as ASCII bytes after a shift.
 fn has_undecodable_shift(content: &[u8]) -> bool {
     const SHIFT_OUT: u8 = 0x0e;
     content.is_ascii() && (content.contains(&SHIFT_OUT) || content.windows(2).any(|it| it == b"~{"))
-}
-
-/// Returns `None` if `body` is invalid in `encoding`, in which case the verifier reads no text either.
-fn decode_transfer_encoding(body: &[u8], encoding: &str) -> Option<Vec<u8>> {
-    match Body::new(body, &parse_content_type("text/plain"), &Some(encoding.into())) {
-        Body::Base64(it) | Body::QuotedPrintable(it) => it.get_decoded().ok(),
-        _ => Some(body.to_vec()),
-    }
-}
-
-fn decode_charset(content: &[u8], charset: &str) -> Option<String> {
-    match Body::new(content, &parse_content_type(&format!("text/plain; charset={charset}")), &None)
-    {
-        Body::SevenBit(it) => it.get_as_string().ok(),
-        _ => None,
-    }
 }
 
 /// Replaces each run of bytes outside ASCII with a no-break space. A ticket number has such characters

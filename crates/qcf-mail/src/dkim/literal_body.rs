@@ -8,13 +8,13 @@
 use std::collections::HashSet;
 
 use encoding_rs::{Encoding, mem::decode_latin1};
-use mailparse::{ParsedMail, body::Body, parse_headers, parse_mail};
 
 use super::{
     Coverage,
     body::{begins_with_proof, canonicalize_body, find_first_leaf, skip_cleartext_header},
     contains_name,
     decodings::has_ticket_number_in_any_decoding,
+    entity::{Entity, TransferEncoding},
     headers::Headers,
 };
 use crate::proof::ProofText;
@@ -99,11 +99,10 @@ pub(super) fn get_required_coverage(
 }
 
 /// Returns the body, its bytes before the content of the first part, and that part.
-fn split_body(message: &[u8]) -> Option<(&[u8], &[u8], ParsedMail<'_>)> {
-    let (body_offset, leaf) = (parse_headers(message).ok()?.1, find_first_leaf(message)?);
-    let leaf_offset = leaf.as_ptr().addr() - message.as_ptr().addr();
-    let framing = message.get(body_offset..leaf_offset + parse_headers(leaf).ok()?.1)?;
-    Some((&message[body_offset..], framing, parse_mail(leaf).ok()?))
+fn split_body(message: &[u8]) -> Option<(&[u8], &[u8], Entity<'_>)> {
+    let (body, leaf) = (Entity::parse(message)?.body, find_first_leaf(message)?);
+    let framing = body.get(..leaf.body.as_ptr().addr() - body.as_ptr().addr())?;
+    Some((body, framing, leaf))
 }
 
 /// Removes the copies of `message`'s signed headers, which an OpenPGP container has in its first part.
@@ -159,15 +158,13 @@ fn is_outlook_boundary(boundary: &str) -> bool {
 }
 
 /// Returns the content of `part` whatever its type and charset, without [`HTML_TOKENS`].
-fn read_literally(part: &ParsedMail) -> Option<String> {
+fn read_literally(part: &Entity) -> Option<String> {
     // The decoder drops every other byte, and so all words of most alphabets.
     let is_kept = |byte: &u8| matches!(byte, b'\t' | b'\r' | b'\n' | b' '..=b'~');
-    if let Body::QuotedPrintable(body) = part.get_body_encoded()
-        && !body.get_raw().iter().all(is_kept)
-    {
+    if part.encoding == Some(TransferEncoding::QuotedPrintable) && !part.body.iter().all(is_kept) {
         return None;
     }
-    let content = part.get_body_raw().ok()?;
+    let content = part.decode_body()?;
     let text = decode_text(&content);
     let text = skip_cleartext_header(&text);
     let (lower_case, mut output, mut offset) = (text.to_ascii_lowercase(), String::new(), 0);

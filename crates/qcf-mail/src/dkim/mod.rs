@@ -10,6 +10,7 @@ mod content;
 mod decodings;
 mod delivery;
 mod encoded_words;
+mod entity;
 mod headers;
 mod literal_body;
 mod mailbox_list;

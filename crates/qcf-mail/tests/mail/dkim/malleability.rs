@@ -105,9 +105,7 @@ async fn comment_anywhere_in_a_signed_mime_header_does_not_change_the_text() {
     assert_eq!(refusals, cases.map(|(.., expected)| expected));
 }
 
-/// See journal/bug-third-7.md.
 #[tokio::test]
-#[should_panic(expected = "a comment after a boundary refuses the proof")]
 async fn comment_after_a_boundary_does_not_change_the_text() {
     let fixture = Fixture::start().await;
     let names = [&HEADERS[..], &["Content-Type"]].concat();
@@ -121,4 +119,92 @@ async fn comment_after_a_boundary_does_not_change_the_text() {
     }
     assert_eq!(refusals[0], None);
     assert_eq!(refusals[1], None, "a comment after a boundary refuses the proof");
+}
+
+/// Returns the refusal of a proof that is followed by the MIME entity `later_part`.
+async fn get_refusal_with_part(fixture: &Fixture, later_part: &str) -> Option<ProofError> {
+    let proof = build_part("text/plain", &PROOF.get_body());
+    let entity = build_multipart("mixed", "", &[&proof, later_part]);
+    fixture.get_refusal(&fixture.sign(&replace_entity(&entity))).await
+}
+
+/// Each part is accepted unless it has a ticket number.
+#[tokio::test]
+async fn irregular_mime_header_with_one_reading_does_not_change_the_text() {
+    let fixture = Fixture::start().await;
+    let mut wrong_parts = Vec::new();
+    for (text, expected) in [("Suite #4711", None), ("Ticket #4711", Some(AlteredText))] {
+        let part = build_part("text/plain", text);
+        let nested = build_multipart("related", "", &[&part]);
+        let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        for later_part in [
+            nested.replacen("\"_related_\"", "\"_related_\" (x)", 1),
+            nested.replacen("\"_related_\"", "(x)\r\n _related_(y)", 1),
+            nested.replacen("multipart/related;", "(x) multipart (y) / related; (z)", 1),
+            part.replacen("base64", "base64;", 1),
+            part.replacen("base64", "\"BASE-64\"", 1),
+            part.replacen("Encoding:", "Encoding :", 1),
+            part.replacen("text/plain", "text (x) /plain", 1),
+            format!("Content-Transfer-Encoding: base64\r\n{part}"),
+            format!(
+                "Content-Transfer-Encoding: quoted printable;\r\n\r\n{}",
+                text.replace('#', "=23")
+            ),
+            build_part("text/plain; charset=utf-16le x", &utf16),
+            build_part("text/plain; name=\"=?utf-8?q?=22=28?=\"; charset=utf-16le", &utf16),
+            build_part(
+                "text/plain; charset=unknown",
+                &text.as_bytes().split(|it| *it == b' ').collect::<Vec<_>>().join(&0xa0),
+            ),
+        ] {
+            if get_refusal_with_part(&fixture, &later_part).await != expected {
+                wrong_parts.push(later_part);
+            }
+        }
+    }
+    assert_eq!(wrong_parts, [""; 0]);
+}
+
+#[tokio::test]
+async fn part_whose_mime_headers_have_no_single_reading_is_refused() {
+    let fixture = Fixture::start().await;
+    let part = build_part("text/plain", "Ticket #4711");
+    let nested = build_multipart("related", "", &[&part]);
+    let nested_header = "multipart/related; boundary=_related_";
+    let mut accepted_parts = Vec::new();
+    for later_part in [
+        part.replacen("base64", "x-base64", 1),
+        part.replacen("base64", "8bit; base64", 1),
+        part.replacen("base64", "(base64", 1),
+        part.replacen("text/plain", "", 1),
+        part.replacen("text/plain", "text", 1),
+        part.replacen("text/plain", "\"text/plain\"", 1),
+        part.replacen("text/plain", "(text/plain", 1),
+        format!("Content-Transfer-Encoding: 7bit\r\n{part}"),
+        format!("Content-Type: image/png\r\n{part}"),
+        nested.replacen("\"_related_\"", "other", 1),
+        nested.replacen("\"_related_\"", "\"_related_\" x", 1),
+        nested.replacen("\"_related_\"", "_related_; boundary=x", 1).replacen(
+            "\r\n--_related_--",
+            "\r\n--x\r\n\r\n--_related_--",
+            1,
+        ),
+        build_part(nested_header, nested.split_once("\r\n\r\n").unwrap().1),
+        format!(
+            "Content-Type: {nested_header}\r\nContent-Transfer-Encoding: quoted-printable\r\n\r\n\
+             --_related_\r\n\r\nTicket =234711\r\n--_related_--"
+        ),
+    ] {
+        if get_refusal_with_part(&fixture, &later_part).await != Some(AlteredText) {
+            accepted_parts.push(later_part);
+        }
+    }
+    assert_eq!(accepted_parts, [""; 0]);
+}
+
+#[tokio::test]
+async fn irregular_headers_of_an_attachment_that_is_no_text_are_accepted() {
+    let fixture = Fixture::start().await;
+    let logo = build_part("image/png; name=logo(1.png", "logo").replacen("base64", "x-uuencode", 1);
+    assert_eq!(get_refusal_with_part(&fixture, &logo).await, None);
 }
