@@ -2,12 +2,7 @@
 
 #![no_main]
 
-// The module is private in its crate.
-#[expect(dead_code)]
-#[path = "../../crates/qcf-ceremony/src/message.rs"]
-mod message;
-
-use message::Message;
+use qcf_ceremony::Message;
 use qcf_fuzz::NETWORK;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

@@ -33,5 +33,8 @@ pub use files::{Document, load_network, save_network};
 pub use founding::{Founding, found_network};
 pub use handover_size::remove_surplus_signatures;
 pub use key_directory::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
+/// For the fuzz target.
+#[doc(hidden)]
+pub use message::Message;
 pub use message::Step;
 pub use progress::{Fault, Progress};

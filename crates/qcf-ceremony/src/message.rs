@@ -23,7 +23,7 @@ pub enum Step {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Message {
+pub enum Message {
     Announcement(Announcement),
     /// Every member's announcement as the sender received it, which exposes equivocation.
     Echo(Vec<Announcement>),
@@ -39,7 +39,7 @@ pub(crate) enum Message {
 
 /// A member's new signing key, signed by its identity key.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Announcement {
+pub struct Announcement {
     pub signing_key: multisig::PublicKeyBytes,
     pub proof_of_possession: multisig::Signature,
     /// False for a member of a reshare that is new or has lost its share.
@@ -49,7 +49,7 @@ pub(crate) struct Announcement {
 
 /// One dealer's polynomial commitment and its secret evaluation for the recipient.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
-pub(crate) struct Dealing {
+pub struct Dealing {
     /// Commonware's `DealerPubMsg`.
     pub commitment: Vec<u8>,
     pub evaluation: [u8; 32],

@@ -5,3 +5,5 @@ pub mod dial;
 pub mod files;
 pub mod panics;
 pub mod retry;
+#[cfg(feature = "testing")]
+pub mod testing;

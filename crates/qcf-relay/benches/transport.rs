@@ -8,8 +8,6 @@
 // The tests use the rest of these modules.
 #![allow(dead_code)]
 
-#[path = "../tests/transport/delay.rs"]
-mod delay;
 #[path = "../tests/transport/harness.rs"]
 mod harness;
 #[path = "../tests/transport/node.rs"]
@@ -17,10 +15,10 @@ mod node;
 
 use std::{io, net::SocketAddr, time::Duration};
 
-use delay::forward_with_delay;
 use futures::{StreamExt, stream};
 use harness::{Cluster, SERVER_COUNT, read_records};
 use node::Node;
+use qcf_io::testing::forward_with_delay;
 use qcf_net::transport::{ErrorKind, Pooling};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{

@@ -8,16 +8,16 @@ use std::{
     process::{Command, Output, Stdio},
 };
 
+use qcf_io::testing::acquire_slot;
 use qcf_lab::{
     history::{CommitEntry, Entry, Run, SampleEntry, read_history},
     trace::Mode,
 };
 use serde_json::{Value, json};
 
-use crate::slot::acquire_slot;
-
 /// Replay is open-loop, so a cluster that lacks cores falls behind and misses its timeouts.
 const CORES_PER_CLUSTER: usize = 4;
+const SLOT_PATH_PREFIX: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/qcf-lab");
 
 /// A temporary directory, and permission to run one cluster. A test holds at most one at a time.
 pub struct Lab {
@@ -34,14 +34,17 @@ pub struct Replayed {
 
 impl Lab {
     pub fn create() -> Self {
-        Self { _slot: acquire_slot(CORES_PER_CLUSTER), directory: tempfile::tempdir().unwrap() }
+        Self {
+            _slot: acquire_slot(SLOT_PATH_PREFIX, CORES_PER_CLUSTER),
+            directory: tempfile::tempdir().unwrap(),
+        }
     }
 
     /// For a trace that needs its restarted servers soon. A starting server's syncs can take longer
     /// than the trace while other programs write to its file system.
     pub fn create_in_memory() -> Self {
         let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-        Self { _slot: acquire_slot(CORES_PER_CLUSTER), directory }
+        Self { _slot: acquire_slot(SLOT_PATH_PREFIX, CORES_PER_CLUSTER), directory }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -8,5 +8,3 @@ mod harness;
 mod hostile;
 mod hosts;
 mod replay;
-#[path = "../../../qcf/tests/end_to_end/harness/slot.rs"]
-mod slot;

@@ -1,8 +1,6 @@
 //! Real clients, relays and gateways over loopback sockets.
 
 mod combined_faults;
-#[expect(dead_code, reason = "only the other includers use a fixed delay")]
-mod delay;
 mod failover;
 mod forwarding;
 mod harness;

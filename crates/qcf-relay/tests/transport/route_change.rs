@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use qcf_io::testing::forward_with_variable_delay;
 use qcf_net::transport::{Pooling, Transport};
 use qcf_protocol::{MailboxQuery, Nonce, Request};
 use tokio::{
@@ -17,10 +18,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{
-    delay::forward_with_variable_delay,
-    harness::{Cluster, SERVER_COUNT, wait_until},
-};
+use crate::harness::{Cluster, SERVER_COUNT, wait_until};
 
 const CLIENT_COUNT: usize = 40;
 

@@ -1,8 +1,5 @@
 //! A SOCKS5 proxy on the phone that adds the delay of an anonymity network.
 
-#[path = "../../../../qcf-relay/tests/transport/delay.rs"]
-mod delay;
-
 use std::{
     net::{Ipv4Addr, SocketAddr},
     time::Duration,
@@ -10,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use fast_socks5::server::Socks5ServerProtocol;
+use qcf_io::testing::forward_with_delay;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{Builder, Runtime},
@@ -42,5 +40,5 @@ async fn forward_connection(client: TcpStream, round_trip: Duration) -> Result<(
     tokio::time::sleep(round_trip).await;
     let relay = TcpStream::connect(target.to_string()).await?;
     let client = session.reply_success(relay.local_addr()?).await?;
-    Ok(delay::forward_with_delay(client, relay, round_trip / 2).await?)
+    Ok(forward_with_delay(client, relay, round_trip / 2).await?)
 }

@@ -15,13 +15,14 @@ use qcf_protocol::Parameters;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Output, QcfCommand, command::QCF_PATH, slot::acquire_slot, wait_until};
+use super::{Output, QcfCommand, command::QCF_PATH, testing::acquire_slot, wait_until};
 
 const RELAY_COUNT: usize = 2;
 const MIX_COUNT: usize = 2;
 const MAILBOX_BITS: u8 = 4;
 /// These clusters serve one command at a time.
 const CORES_PER_CLUSTER: usize = 1;
+const SLOT_PATH_PREFIX: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/qcf");
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
 /// A directory, free ports and permission to run one cluster. Whatever runs in the directory is
@@ -53,7 +54,7 @@ pub struct TestClient {
 impl ClusterSlot {
     /// Blocks while the machine runs as many test clusters as its cores allow.
     pub fn acquire(server_count: usize) -> Self {
-        let lock = acquire_slot(CORES_PER_CLUSTER);
+        let lock = acquire_slot(SLOT_PATH_PREFIX, CORES_PER_CLUSTER);
         let directory = tempfile::Builder::new().prefix("qcf-test-").tempdir().unwrap();
         let qcf = Program::new(QCF_PATH, &[]);
         Self {

@@ -3,7 +3,9 @@
 mod cluster;
 mod command;
 mod proxy;
-mod slot;
+#[expect(unused_imports, reason = "only the relay's tests vary the delay")]
+#[path = "../../../../qcf-io/src/testing/mod.rs"]
+mod testing;
 
 use std::time::Duration;
 

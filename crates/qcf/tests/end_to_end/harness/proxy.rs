@@ -10,9 +10,6 @@ use tokio::{
     time::sleep,
 };
 
-#[path = "../../../../qcf-relay/tests/transport/delay.rs"]
-mod delay;
-
 /// Like Tor, it takes one round trip to connect. Dropping it closes every connection.
 pub struct SlowProxy {
     address: SocketAddr,
@@ -71,8 +68,12 @@ async fn serve_connection(
     sleep(round_trip / 2).await;
     let far = TcpStream::connect(address).await?;
     sleep(round_trip / 2).await;
-    let _ =
-        delay::forward_with_delay(session.reply_success(address).await?, far, round_trip / 2).await;
+    let _ = super::testing::forward_with_delay(
+        session.reply_success(address).await?,
+        far,
+        round_trip / 2,
+    )
+    .await;
     records.lock()[index].is_open = false;
     Ok(())
 }

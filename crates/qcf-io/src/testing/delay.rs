@@ -1,4 +1,4 @@
-//! A TCP connection with a long round trip. The benchmark and the tests of `qcf` include this file.
+//! A TCP connection with a long round trip.
 
 use std::{io, time::Duration};
 
