@@ -16,8 +16,8 @@ pub mod logging;
 #[cfg(feature = "operator")]
 mod operator;
 pub mod outcome;
-mod paste;
 pub mod progress;
+mod prompt;
 pub mod runtime;
 mod terminal;
 mod ui;

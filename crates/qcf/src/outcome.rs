@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::{
-    paste::discard_unread_input,
+    prompt::discard_unread_input,
     terminal::{escape_json, escape_text},
 };
 

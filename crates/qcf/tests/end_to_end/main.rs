@@ -25,6 +25,8 @@ mod listing;
 mod mixes;
 mod operations;
 mod outage;
+#[cfg(target_os = "linux")]
+mod prompts;
 mod registration;
 mod resources;
 mod sending;

@@ -23,14 +23,14 @@ const SHELL_SCRIPT: &str =
     r#"trap : INT; "$@"; echo "exit code $?."; read -r line; echo "shell read [$line]""#;
 
 /// A command whose controlling terminal is a new pseudoterminal. It is killed on drop.
-struct Terminal {
+pub struct Terminal {
     process: Child,
-    input: File,
+    pub input: File,
     output: Arc<Mutex<Vec<u8>>>,
 }
 
 impl Terminal {
-    fn spawn(QcfCommand(qcf): QcfCommand, column_count: u16) -> Self {
+    pub fn spawn(QcfCommand(qcf): QcfCommand, column_count: u16) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let input = File::from(openpt(flags).unwrap());
         grantpt(&input).and_then(|()| unlockpt(&input)).unwrap();
@@ -57,14 +57,14 @@ impl Terminal {
 
     /// Returns all output so far.
     #[track_caller]
-    fn wait_for_text(&self, expected: &str) -> String {
+    pub fn wait_for_text(&self, expected: &str) -> String {
         let get_output = || String::from_utf8_lossy(&self.output.lock().unwrap()).into_owned();
         wait_until(&format!("the terminal shows {expected:?}"), || get_output().contains(expected));
         get_output()
     }
 
     #[track_caller]
-    fn answer_hidden_prompt(&mut self, prompt: &str, text: &str) {
+    pub fn answer_hidden_prompt(&mut self, prompt: &str, text: &str) {
         self.wait_for_text(prompt);
         wait_until("the echo is off", || {
             !tcgetattr(&self.input).unwrap().local_modes.contains(LocalModes::ECHO)
@@ -74,7 +74,7 @@ impl Terminal {
 
     /// Asserts that the command has left no input for the shell, and returns all output.
     #[track_caller]
-    fn expect_exit(mut self, exit_code: u8) -> String {
+    pub fn expect_exit(mut self, exit_code: u8) -> String {
         self.wait_for_text("exit code ");
         self.input.write_all(b"next command\n").unwrap();
         self.process.wait().unwrap();

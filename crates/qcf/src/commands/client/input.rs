@@ -8,13 +8,15 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use qcf_client::{Address, Codename, CodenameError};
+use qcf_protocol::constants::MAX_NOTE_SIZE;
 use zeroize::Zeroizing;
 
 use super::context::parse_address;
 use crate::{
     describe::check_passphrase_characters,
-    outcome::{CommandError, OrBadInput, print_diagnostic},
-    paste::{prompt_hidden_lines, record_prompt},
+    outcome::{CommandError, OrBadInput},
+    prompt::{PromptKind, read_answer, read_secret_lines},
+    terminal::escape_text,
 };
 
 /// An OAuth access token can take several kilobytes.
@@ -51,8 +53,7 @@ pub fn prompt_passphrase(prompt: &str, hint: &str) -> Result<Zeroizing<String>, 
     if !io::stderr().is_terminal() {
         return Err(CommandError::bad_input(anyhow!("{hint}")));
     }
-    record_prompt();
-    rpassword::prompt_password(prompt).map(Zeroizing::new).context(hint.to_owned()).or_bad_input()
+    read_answer(prompt, PromptKind::SecretLine).context(hint.to_owned()).or_bad_input()
 }
 
 /// Asks twice. Returns `None` if the first answer is empty.
@@ -74,11 +75,10 @@ pub fn is_interactive() -> bool {
 
 /// Returns false unless the command is interactive and the user answers yes.
 pub fn ask_confirmation(question: &str) -> io::Result<bool> {
-    let mut answer = String::new();
-    if is_interactive() {
-        print_diagnostic(&format!("{question} [y/N]"));
-        io::stdin().read_line(&mut answer)?;
+    if !is_interactive() {
+        return Ok(false);
     }
+    let answer = read_answer(&format!("{} [y/N] ", escape_text(question)), PromptKind::Line)?;
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
@@ -88,20 +88,22 @@ pub fn read_address(argument: Option<&str>) -> Result<Address, CommandError> {
 
 /// Returns `argument`, or else the next line of standard input, which no shell's history keeps.
 pub fn read_address_text(argument: Option<&str>) -> Result<String, CommandError> {
-    let mut line = String::new();
-    if argument.is_none() {
-        if io::stdin().is_terminal() {
-            record_prompt();
-            print_diagnostic("Type the recipient's email address, then Enter.");
-        }
-        let size = io::stdin().lock().take(MAX_ADDRESS_LINE_SIZE).read_line(&mut line);
-        if size.context("cannot read the address").or_bad_input()? == 0 {
-            return Err(CommandError::bad_input(anyhow!(
-                "no ADDRESS is given, and standard input is empty"
-            )));
-        }
+    if let Some(argument) = argument {
+        return Ok(argument.to_owned());
     }
-    Ok(argument.unwrap_or(line.trim()).to_owned())
+    let mut line = Zeroizing::new(String::new());
+    let result = match io::stdin().is_terminal() {
+        true => read_answer("Type the recipient's email address, then Enter.\n", PromptKind::Line)
+            .map(|answer| line = answer),
+        false => io::stdin().lock().take(MAX_ADDRESS_LINE_SIZE).read_line(&mut line).map(drop),
+    };
+    result.context("cannot read the address").or_bad_input()?;
+    if line.is_empty() {
+        return Err(CommandError::bad_input(anyhow!(
+            "no ADDRESS is given, and standard input is empty"
+        )));
+    }
+    Ok(line.trim().to_owned())
 }
 
 /// Returns the content of `file`, or else asks on the terminal.
@@ -121,13 +123,19 @@ fn prompt_codename() -> anyhow::Result<Zeroizing<String>> {
     ensure!(io::stderr().is_terminal(), HINT);
     let is_complete =
         |text: &str| !matches!(Codename::parse(text), Err(CodenameError::WordCount(..10)));
-    let continuation_prompt = "\nThe rest of the ten words, or Enter to stop: ";
-    prompt_hidden_lines("Codename: ", continuation_prompt, is_complete).context(HINT)
+    let continuation_prompt = "The rest of the ten words, or Enter to stop: ";
+    read_secret_lines("Codename: ", continuation_prompt, is_complete).context(HINT)
 }
 
-/// Reads text without the final line break that an editor or `echo` adds.
-pub fn read_note_text(source: impl Read, max_size: usize) -> io::Result<Zeroizing<String>> {
-    let text = qcf_io::files::read_text(source, max_size)?;
+/// Reads standard input without the final line break that an editor or `echo` adds.
+pub fn read_note_text(max_size: usize) -> io::Result<Zeroizing<String>> {
+    if io::stdin().is_terminal() {
+        let prompt = format!(
+            "Type the note ({MAX_NOTE_SIZE} bytes at most), then Ctrl-D on an empty line.\n"
+        );
+        return read_answer(&prompt, PromptKind::Text);
+    }
+    let text = qcf_io::files::read_text(io::stdin().lock(), max_size)?;
     let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(&text);
     Ok(Zeroizing::new(text.to_owned()))
 }

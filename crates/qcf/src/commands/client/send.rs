@@ -501,12 +501,7 @@ fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
 }
 
 fn read_note() -> Result<Zeroizing<String>, CommandError> {
-    if io::stdin().is_terminal() {
-        print_diagnostic(&format!(
-            "Type the note ({MAX_NOTE_SIZE} bytes at most), then Ctrl-D on an empty line."
-        ));
-    }
-    let text = read_note_text(io::stdin().lock(), MAX_INPUT_SIZE);
+    let text = read_note_text(MAX_INPUT_SIZE);
     text.with_context(|| format!("invalid note (the limit is {MAX_NOTE_SIZE} bytes of UTF-8)"))
         .or_bad_input()
 }

@@ -21,7 +21,10 @@ use qcf_mail::{
 use tokio::sync::mpsc;
 
 use super::imap::ImapArguments;
-use crate::outcome::{CommandError, OrBadInput, print_diagnostic};
+use crate::{
+    outcome::{CommandError, OrBadInput, print_diagnostic},
+    prompt::{SettingsGuard, enable_character_erase},
+};
 
 /// Each read of pasted text is scanned with this much of the text before it, where a code may
 /// start.
@@ -62,7 +65,10 @@ pub struct ProofArguments {
 }
 
 /// The codes of a stream, as they arrive.
-struct StreamCodes(mpsc::Receiver<io::Result<BTreeSet<Code>>>);
+struct StreamCodes {
+    receiver: mpsc::Receiver<io::Result<BTreeSet<Code>>>,
+    _terminal_settings: Option<SettingsGuard>,
+}
 
 /// Passes a stream through, and reports the codes in it without waiting for its end.
 struct Scanner<R, F> {
@@ -101,14 +107,18 @@ impl ProofArguments {
         {
             return Ok(None);
         } else {
-            if io::stdin().is_terminal() {
+            let settings = io::stdin().is_terminal().then(enable_character_erase).transpose()?;
+            if settings.is_some() {
                 print_diagnostic(&format!(
                     "Each server mails a code to {}. Paste the whole thread here and press Enter.\n\
                      Ctrl-D stops; the same command continues later.",
                     address.as_str()
                 ));
             }
-            Box::new(StreamCodes::spawn(io::stdin()))
+            Box::new(StreamCodes {
+                _terminal_settings: settings,
+                ..StreamCodes::spawn(io::stdin())
+            })
         }))
     }
 }
@@ -124,14 +134,14 @@ impl StreamCodes {
             // Codes in base64 parts appear only here, once the whole message is read.
             drop(sender.blocking_send(read_codes(BufReader::new(scanner))));
         });
-        Self(receiver)
+        Self { receiver, _terminal_settings: None }
     }
 }
 
 #[async_trait]
 impl CodeSource for StreamCodes {
     async fn read_codes(&mut self) -> Result<Option<BTreeSet<Code>>, SourceError> {
-        Ok(self.0.recv().await.transpose()?)
+        Ok(self.receiver.recv().await.transpose()?)
     }
 }
 
