@@ -15,6 +15,7 @@ pub mod multisig;
 mod pairing;
 pub mod sealing;
 pub mod threshold;
+pub mod uniform_point;
 pub mod work;
 pub mod x25519;
 

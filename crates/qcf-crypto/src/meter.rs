@@ -33,6 +33,12 @@ pub enum Operation {
     BlsSignature,
     /// Hashing the message to the curve, and the pairing check.
     BlsVerification,
+    /// Compressing or decompressing one ristretto255 point.
+    RistrettoCoding,
+    /// The doublings of one multiscalar multiplication on ristretto255, without its terms.
+    RistrettoMultiplication,
+    /// One term of such a multiplication.
+    RistrettoTerm,
 }
 
 impl Operation {
@@ -58,6 +64,9 @@ impl Operation {
             Self::G2Addition => 3 * US,
             Self::BlsSignature => 205 * US,
             Self::BlsVerification => 1400 * US,
+            Self::RistrettoCoding => 6 * US,
+            Self::RistrettoMultiplication => 32 * US,
+            Self::RistrettoTerm => 7 * US,
         }
     }
 }
