@@ -57,8 +57,9 @@ pub use self::{
         Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
     send::{
-        AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftStatus, Note,
-        OutboxEntry, PrivacyWarning, Recipient, RecordBuilder, SearchResult, SendOptions,
-        SendProgress, SendReport, SendStatus, UnfinishedSends,
+        AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftStatus,
+        EncodedEnvelope, Note, OutboxEntry, PendingReceipt, PrivacyWarning, Recipient,
+        RecordBuilder, SearchResult, SendOptions, SendProgress, SendReport, SendStatus,
+        UnfinishedSends,
     },
 };

@@ -200,7 +200,9 @@ impl Transaction<'_> {
             };
             let time_ms = match &status {
                 SendStatus::Saved(proof) => Some(proof.checkpoint.header.time_ms),
-                status => status.get_pending_receipt().map(|pending| pending.slot.start_ms),
+                status => {
+                    status.get_pending_receipt().map(|pending| pending.get_slot_range_ms().start)
+                }
             };
             let parent_ids = match sent.draft.recipient {
                 Recipient::SenderOf { request_id } => vec![request_id],

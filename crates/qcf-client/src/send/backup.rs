@@ -9,15 +9,16 @@ use qcf_protocol::{
 };
 
 use super::{
-    BackupStatus, RecordBuilder, SendOptions, SendStatus,
+    BackupStatus, PendingReceipt, RecordBuilder, SendOptions, SendStatus,
     backup_status::PendingBackup,
     content::SealedDraft,
     delivery::{Delivery, MAX_ENVELOPE_COUNT},
     outbox::PendingSend,
+    path::prepare_envelope,
 };
 use crate::{
     Client, Error, Outcome,
-    core::{FreshCheckpoint, PendingReceipt, Refusal, Traffic, UnknownCause},
+    core::{FreshCheckpoint, Refusal, Traffic, UnknownCause},
     explanation::describe_refusal,
     profile::OpenRequest,
 };
@@ -180,7 +181,9 @@ impl Client {
             Ok(SealedDraft { submission, request: None, session_key: None })
         };
         let operation = self.core.start_operation();
-        let prepared = delivery.prepare_envelope(&operation, create_record).await;
+        let options = SendOptions::default();
+        let prepared =
+            prepare_envelope(&self.core, &operation, &options, None, create_record).await;
         let prepared = prepared.expect("a backup has no input that can be invalid")?;
         let id = prepared.sealed_draft.submission.compute_id();
         let stored = PendingBackup { id, request_id: backup.id, status: prepared.to_status() };
@@ -196,12 +199,13 @@ impl Client {
         if let Ok(false) = is_open.await {
             return Err(Refusal::Interrupted);
         }
-        if let Err(error) = delivery.upload_envelope(operation, id, &prepared).await
+        let result = delivery.upload_envelope(operation, id, &prepared).await;
+        if let Err(error) = &result
             && !error.was_sent
         {
-            delivery.report.outcome = Outcome::Refused(Refusal::NotUploaded(error.cause));
+            delivery.report.outcome = Outcome::Refused(Refusal::NotUploaded(error.cause.clone()));
         }
-        let (checkpoint, pending) = (prepared.checkpoint, prepared.pending);
+        let (checkpoint, pending) = (prepared.checkpoint, result.unwrap_or(prepared.pending));
         Ok(BackupUpload { id, delivery, checkpoint, pending })
     }
 

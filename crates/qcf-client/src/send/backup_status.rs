@@ -8,7 +8,7 @@ use qcf_protocol::{
     reply::ReplyKey,
 };
 
-use super::{Draft, OutboxEntry, SendStatus, collection::OverdueRequests, outbox::SendEvent};
+use super::{Draft, OutboxEntry, SendStatus, collection::OverdueRequests, status::SendEvent};
 use crate::{
     Mailbox, Profile, ProfileError, ProfileErrorKind,
     codename::{RestoredRequest, SavedBackup},

@@ -4,21 +4,21 @@
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
-use qcf_protocol::{Digest, envelope::Envelope};
+use qcf_protocol::Digest;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{
-    OutboxEntry, SendStatus,
-    outbox::{PendingSend, SendEvent},
+    EncodedEnvelope, OutboxEntry, PendingReceipt, SendStatus, outbox::PendingSend,
+    status::SendEvent,
 };
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
     core::{
         FreshCheckpoint, MAX_CALL_DURATION, MixError, Outcome, TimeoutError, UnknownCause,
-        UploadError, get_collection_interval,
+        UploadError,
     },
     profile::{Entry, StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
@@ -254,17 +254,17 @@ impl Client {
         };
         let get_retry_time = || {
             let interval =
-                checkpoint.map(|it| get_collection_interval(&pending.slot, it.estimate_time_ms()));
+                checkpoint.map(|it| pending.get_collection_interval(it.estimate_time_ms()));
             Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL)
         };
         let permit = connections.acquire().await;
         let mut upload_error = None;
         if let Some(checkpoint) = checkpoint {
-            let deadline = checkpoint.to_instant(pending.slot.get_upload_deadline_ms());
+            let deadline = checkpoint.to_instant(pending.get_upload_deadline_ms());
             if let SendStatus::Uploading(_, envelope) = &entry.status
                 && Instant::now() < deadline
-                && let Err(error) = self.repeat_upload(id, envelope, deadline).await?
-                && checkpoint.estimate_time_ms() < pending.slot.end_ms
+                && let Err(error) = self.repeat_upload(id, pending, envelope, deadline).await?
+                && checkpoint.estimate_time_ms() < pending.get_slot_range_ms().end
             {
                 return Ok(match error {
                     Some(error) => TurnResult::Failed(id, get_retry_time(), Box::new(error.into())),
@@ -279,10 +279,11 @@ impl Client {
         } else if let SendStatus::Uploading(_, envelope) = &entry.status {
             // The entry rejects it if the slot has closed.
             let deadline = Instant::now() + MAX_CALL_DURATION;
-            upload_error = self.repeat_upload(id, envelope, deadline).await?.err().flatten();
+            upload_error =
+                self.repeat_upload(id, pending, envelope, deadline).await?.err().flatten();
         }
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
-        let (outcome, _) = self.core.collect_receipt_with_guard(pending, time_ms, permit).await;
+        let (outcome, _) = pending.collect_receipt(&self.core, time_ms, permit).await;
         Ok(match SendEvent::from_outcome(&outcome) {
             Some(event) => TurnResult::Final(self.record_event(id, event).await?.map(Box::new)),
             None => match (outcome, upload_error) {
@@ -327,7 +328,8 @@ impl Client {
     async fn repeat_upload(
         &self,
         id: Digest,
-        envelope: &Envelope,
+        pending: &PendingReceipt,
+        envelope: &EncodedEnvelope,
         deadline: Instant,
     ) -> Result<Result<(), Option<UploadError>>, Error> {
         self.record_event(id, SendEvent::UploadRepeated).await?;
@@ -337,17 +339,17 @@ impl Client {
             return Ok(Err(None));
         }
         let (operation, start) = (self.core.start_operation(), Instant::now());
-        let upload = operation.upload_envelope(envelope, deadline);
+        let upload = pending.upload_envelope(&operation, envelope, deadline);
         let result = operation
             .run_with_timeout(operation.start_stopwatch(), || operation.get_timeout(), upload)
             .await;
         drop(operation);
         let timeout = UploadError { was_sent: true, cause: MixError::TimedOut(start.elapsed()) };
         let result = result.unwrap_or(Err(timeout));
-        if result.is_ok() {
-            self.record_event(id, SendEvent::Acknowledged).await?;
+        if let Ok(accepted) = &result {
+            self.record_event(id, SendEvent::Acknowledged(Box::new(accepted.clone()))).await?;
         }
-        Ok(result.map_err(Some))
+        Ok(result.map(drop).map_err(Some))
     }
 }
 
@@ -371,7 +373,7 @@ impl Transaction<'_> {
             let pending = entry.status.get_pending_receipt()?;
             let is_early =
                 time_ms < pending.due_ms && matches!(entry.status, SendStatus::Accepted(_));
-            let interval_ms = get_collection_interval(&pending.slot, time_ms).as_millis() as u64;
+            let interval_ms = pending.get_collection_interval(time_ms).as_millis() as u64;
             Some(if is_early { pending.due_ms } else { time_ms + interval_ms })
         };
         let entries = self.list_collectable_sends(Caller::Sync)?;

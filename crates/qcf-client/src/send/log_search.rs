@@ -7,7 +7,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft, outbox::SendEvent};
+use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft, status::SendEvent};
 use crate::{
     Client, Error, InputError, Profile, ProfileError,
     core::{MAX_CALL_DURATION, Outcome},

@@ -6,6 +6,7 @@ mod address_hint;
 mod attempt;
 mod backup;
 mod backup_status;
+mod claim;
 mod collection;
 mod content;
 mod deletion;
@@ -13,9 +14,11 @@ mod delivery;
 mod drafts;
 mod log_search;
 mod outbox;
+mod path;
 mod privacy;
 mod progress;
 mod records;
+mod status;
 
 use std::future::pending;
 
@@ -25,14 +28,15 @@ pub use self::{
     address_hint::AddressHint,
     backup::BackupReport,
     backup_status::{BackupStatus, UnfinishedSends},
+    claim::ClaimedDraft,
     deletion::Deletion,
-    delivery::ClaimedDraft,
     drafts::{Draft, DraftStatus, Recipient},
     log_search::SearchResult,
-    outbox::{OutboxEntry, SendStatus},
+    outbox::OutboxEntry,
     privacy::PrivacyWarning,
     progress::{SendOptions, SendProgress},
     records::{Note, RecordBuilder},
+    status::{EncodedEnvelope, PendingReceipt, SendStatus},
 };
 pub(crate) use self::{collection::PendingCollection, drafts::SentDraft};
 use crate::{

@@ -2,18 +2,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Digest, LogId, Network, Receipt, ReceiptProof, Schedule, Submission, VerifyError,
-    envelope::Envelope, reply::SessionKey,
+    Address, Digest, LogId, Network, Receipt, Schedule, Submission, VerifyError, reply::SessionKey,
 };
 
 use super::{
-    BackupStatus, backup_status::PendingBackup, collection::OverdueRequests,
-    log_search::OutcomeSearch,
+    SendStatus, backup_status::PendingBackup, collection::OverdueRequests,
+    log_search::OutcomeSearch, status::SendEvent,
 };
 use crate::{
     Client, Profile, ProfileError,
     codename::RestoredRequest,
-    core::{Outcome, PendingReceipt},
     profile::{Entry, SentRequest, StorageResult, Transaction},
 };
 
@@ -28,40 +26,6 @@ pub struct OutboxEntry {
     pub status: SendStatus,
     /// Whether a call other than the original send may have sent the record.
     pub(crate) is_resubmitted: bool,
-}
-
-/// The state of a record. It goes from `Uploading` through `Accepted` to a [final](Self::is_final)
-/// one. The order of the variants is part of the stored format.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum SendStatus {
-    /// An earlier release sent the record without mixes, and got no receipt.
-    /// [`Client::search_unknown_records`] tells the outcome.
-    Unknown,
-    /// The proof verified before it was stored.
-    Saved(Box<ReceiptProof>),
-    /// The record will never appear.
-    Refused,
-    /// The record may or may not have arrived, and no mix will give a receipt.
-    /// [`Client::search_unknown_records`] tells the outcome while the record's period is retained.
-    Unresolvable,
-    /// The envelope may have left the device, and no mix has acknowledged it.
-    Uploading(Box<PendingReceipt>, Box<Envelope>),
-    /// The entry mix has acknowledged the envelope. The record is not saved yet. Its sender may go
-    /// offline unless [`Profile::get_backup_status`] says that its backup is missing.
-    Accepted(Box<PendingReceipt>),
-}
-
-/// What a call has learned or is about to do.
-pub(super) enum SendEvent {
-    /// A call other than the original send is about to upload the envelope.
-    UploadRepeated,
-    /// The original send has ended, and no byte of its upload left the device.
-    NeverLeft,
-    Acknowledged,
-    Saved(Box<ReceiptProof>),
-    /// The record has expired, and its verified log lacks it.
-    NotInLog,
-    NoReceipt,
 }
 
 /// A record that awaits its receipt: that of an outbox entry, or a backup.
@@ -92,65 +56,6 @@ impl Entry for OutboxEntry {
 
     fn get_key(&self) -> Digest {
         self.get_id()
-    }
-}
-
-impl SendStatus {
-    /// Returns whether no call will try to learn more, unless the user asks for a search.
-    pub fn is_final(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Refused | Self::Unresolvable)
-    }
-
-    /// Returns whether the record is saved or refused, which nothing changes.
-    pub fn is_resolved(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Refused)
-    }
-
-    /// Returns whether a mix holds the record, or the servers do.
-    pub fn is_accepted(&self) -> bool {
-        matches!(self, Self::Accepted(_) | Self::Saved(_))
-    }
-
-    /// Returns whether the record is saved, or a mix holds it and the backup that it needs.
-    pub fn is_accepted_with(&self, backup_status: Option<BackupStatus>) -> bool {
-        match self {
-            Self::Accepted(_) => backup_status != Some(BackupStatus::Missing),
-            status => status.is_accepted(),
-        }
-    }
-
-    pub fn get_pending_receipt(&self) -> Option<&PendingReceipt> {
-        match self {
-            Self::Uploading(pending, _) | Self::Accepted(pending) => Some(pending),
-            Self::Unknown | Self::Saved(_) | Self::Refused | Self::Unresolvable => None,
-        }
-    }
-
-    /// Concurrent calls report in any order, so an event that comes too late changes nothing.
-    pub(super) fn apply_event(self, event: SendEvent, is_resubmitted: bool) -> Self {
-        use SendStatus::{Accepted, Refused, Saved, Unresolvable, Uploading};
-        match (self, event) {
-            (status @ (Saved(_) | Refused), _) => status,
-            (_, SendEvent::Saved(proof)) => Saved(proof),
-            (_, SendEvent::NoReceipt) => Unresolvable,
-            (_, SendEvent::NotInLog) => Refused,
-            // Another call may have asked for the receipt while the original send was suspended.
-            (Uploading(..) | Unresolvable, SendEvent::NeverLeft) if !is_resubmitted => Refused,
-            (Uploading(pending, _), SendEvent::Acknowledged) => Accepted(pending),
-            (status, _) => status,
-        }
-    }
-}
-
-impl SendEvent {
-    /// Converts the outcome of a collection or of a search of the log.
-    pub fn from_outcome(outcome: &Outcome) -> Option<Self> {
-        match outcome {
-            Outcome::Saved(receipt) => Some(Self::Saved(Box::new(receipt.get_proof().clone()))),
-            Outcome::Refused(_) => Some(Self::NotInLog),
-            Outcome::Unresolvable => Some(Self::NoReceipt),
-            Outcome::Unknown(_) => None,
-        }
     }
 }
 

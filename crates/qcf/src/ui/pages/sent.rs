@@ -322,7 +322,8 @@ fn refresh_while_pending(app: &AppState, response: Response, entries: &[ShownEnt
             Some(1)
         }
         (SendStatus::Accepted(pending), _) => {
-            let slot_s = (pending.slot.end_ms - pending.slot.start_ms) / 1000;
+            let slot_ms = pending.get_slot_range_ms();
+            let slot_s = (slot_ms.end - slot_ms.start) / 1000;
             Some(slot_s.div_ceil(REFRESHES_PER_SLOT))
         }
         (_, Some(BackupStatus::Missing)) if app.drafts.has_running_send() => {

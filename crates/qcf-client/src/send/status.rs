@@ -1,0 +1,225 @@
+//! The state of a sent record, and the form in which the profile stores it.
+//!
+//! No type of a send path appears here, so a path can change or go without a migration.
+
+use std::{fmt, io, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::ReceiptProof;
+
+use super::BackupStatus;
+use crate::core::Outcome;
+
+/// A slot number, and the ciphertext for that slot's entry mix.
+pub(super) const MIX_ENVELOPE_SIZE: usize = 8 + 476;
+
+/// The state of a record. It goes from `Uploading` through `Accepted` to a [final](Self::is_final) one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SendStatus {
+    /// An earlier release sent the record without mixes, and got no receipt.
+    /// [`Client::search_unknown_records`](crate::Client::search_unknown_records) tells the outcome.
+    Unknown,
+    /// The proof verified before it was stored.
+    Saved(Box<ReceiptProof>),
+    /// The record will never appear.
+    Refused,
+    /// The record may or may not have arrived, and no mix will give a receipt.
+    /// [`Client::search_unknown_records`](crate::Client::search_unknown_records) tells the outcome while
+    /// the record's period is retained.
+    Unresolvable,
+    /// The envelope may have left the device, and no mix has acknowledged it.
+    Uploading(Box<PendingReceipt>, EncodedEnvelope),
+    /// The entry mix has acknowledged the envelope. The record is not saved yet. Its sender may go
+    /// offline unless [`Profile::get_backup_status`](crate::Profile::get_backup_status) says that its
+    /// backup is missing.
+    Accepted(Box<PendingReceipt>),
+}
+
+/// What a sender keeps to get the receipt of one envelope.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingReceipt {
+    /// The agreed time of the first request for it, in Unix milliseconds.
+    pub due_ms: u64,
+    pub(super) state: PathState,
+}
+
+/// The bytes that every upload of one envelope repeats. Only its path decodes them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedEnvelope(pub(super) Vec<u8>);
+
+/// The part of a [`PendingReceipt`] that only the envelope's path uses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum PathState {
+    Mix(MixSlot, MixSecrets),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct MixSlot {
+    number: u64,
+    start_ms: u64,
+    end_ms: u64,
+    period: u32,
+    expiry_s: u32,
+    entry_key: [u8; 32],
+    exit_key: [u8; 32],
+    record_difficulty: u32,
+    pass_limit: u64,
+    cover_per_mailbox_per_hour: u32,
+    mailbox_count: u32,
+}
+
+/// What requests and opens the answer of the mixes.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct MixSecrets {
+    ticket: [u8; 32],
+    answer_secret: [u8; 32],
+    period: u32,
+    mailbox: u32,
+    record: [u8; 328],
+}
+
+/// The slot, [`PendingReceipt::due_ms`] and the secrets.
+pub(super) type StoredMixReceipt = (MixSlot, u64, MixSecrets);
+
+/// The stored form of [`SendStatus`]. Never change or reorder a variant: a new path appends its own.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum StoredStatus {
+    Unknown,
+    Saved(Box<ReceiptProof>),
+    Refused,
+    Unresolvable,
+    MixUploading(Box<StoredMixReceipt>, Box<[u8; MIX_ENVELOPE_SIZE]>),
+    MixAccepted(Box<StoredMixReceipt>),
+}
+
+/// What a call has learned or is about to do.
+pub(super) enum SendEvent {
+    /// A call other than the original send is about to upload the envelope.
+    UploadRepeated,
+    /// The original send has ended, and no byte of its upload left the device.
+    NeverLeft,
+    /// Holds the result of [`PendingReceipt::upload_envelope`].
+    Acknowledged(Box<PendingReceipt>),
+    Saved(Box<ReceiptProof>),
+    /// The record has expired, and its verified log lacks it.
+    NotInLog,
+    NoReceipt,
+}
+
+impl SendStatus {
+    /// Returns whether no call will try to learn more, unless the user asks for a search.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Refused | Self::Unresolvable)
+    }
+
+    /// Returns whether the record is saved or refused, which nothing changes.
+    pub fn is_resolved(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Refused)
+    }
+
+    /// Returns whether a mix holds the record, or the servers do.
+    pub fn is_accepted(&self) -> bool {
+        matches!(self, Self::Accepted(_) | Self::Saved(_))
+    }
+
+    /// Returns whether the record is saved, or a mix holds it and the backup that it needs.
+    pub fn is_accepted_with(&self, backup_status: Option<BackupStatus>) -> bool {
+        match self {
+            Self::Accepted(_) => backup_status != Some(BackupStatus::Missing),
+            status => status.is_accepted(),
+        }
+    }
+
+    pub fn get_pending_receipt(&self) -> Option<&PendingReceipt> {
+        match self {
+            Self::Uploading(pending, _) | Self::Accepted(pending) => Some(pending),
+            Self::Unknown | Self::Saved(_) | Self::Refused | Self::Unresolvable => None,
+        }
+    }
+
+    /// Concurrent calls report in any order, so an event that comes too late changes nothing.
+    pub(super) fn apply_event(self, event: SendEvent, is_resubmitted: bool) -> Self {
+        use SendStatus::{Accepted, Refused, Saved, Unresolvable, Uploading};
+        match (self, event) {
+            (status @ (Saved(_) | Refused), _) => status,
+            (_, SendEvent::Saved(proof)) => Saved(proof),
+            (_, SendEvent::NoReceipt) => Unresolvable,
+            (_, SendEvent::NotInLog) => Refused,
+            // Another call may have asked for the receipt while the original send was suspended.
+            (Uploading(..) | Unresolvable, SendEvent::NeverLeft) if !is_resubmitted => Refused,
+            (Uploading(..), SendEvent::Acknowledged(pending)) => Accepted(pending),
+            (status, _) => status,
+        }
+    }
+}
+
+impl SendEvent {
+    /// Converts the outcome of a collection or of a search of the log.
+    pub fn from_outcome(outcome: &Outcome) -> Option<Self> {
+        match outcome {
+            Outcome::Saved(receipt) => Some(Self::Saved(Box::new(receipt.get_proof().clone()))),
+            Outcome::Refused(_) => Some(Self::NotInLog),
+            Outcome::Unresolvable => Some(Self::NoReceipt),
+            Outcome::Unknown(_) => None,
+        }
+    }
+}
+
+impl PendingReceipt {
+    /// Returns the agreed times of the envelope's slot, in Unix milliseconds.
+    pub fn get_slot_range_ms(&self) -> Range<u64> {
+        match &self.state {
+            PathState::Mix(slot, _) => slot.start_ms..slot.end_ms,
+        }
+    }
+}
+
+impl From<StoredMixReceipt> for PendingReceipt {
+    fn from((slot, due_ms, secrets): StoredMixReceipt) -> Self {
+        Self { due_ms, state: PathState::Mix(slot, secrets) }
+    }
+}
+
+impl BorshSerialize for SendStatus {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let stored = match self.clone() {
+            Self::Unknown => StoredStatus::Unknown,
+            Self::Saved(proof) => StoredStatus::Saved(proof),
+            Self::Refused => StoredStatus::Refused,
+            Self::Unresolvable => StoredStatus::Unresolvable,
+            Self::Uploading(pending, envelope) => match pending.state {
+                PathState::Mix(slot, secrets) => StoredStatus::MixUploading(
+                    Box::new((slot, pending.due_ms, secrets)),
+                    borsh::from_slice(&envelope.0)?,
+                ),
+            },
+            Self::Accepted(pending) => match pending.state {
+                PathState::Mix(slot, secrets) => {
+                    StoredStatus::MixAccepted(Box::new((slot, pending.due_ms, secrets)))
+                }
+            },
+        };
+        stored.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SendStatus {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match StoredStatus::deserialize_reader(reader)? {
+            StoredStatus::Unknown => Self::Unknown,
+            StoredStatus::Saved(proof) => Self::Saved(proof),
+            StoredStatus::Refused => Self::Refused,
+            StoredStatus::Unresolvable => Self::Unresolvable,
+            StoredStatus::MixUploading(pending, envelope) => {
+                Self::Uploading(Box::new((*pending).into()), EncodedEnvelope(envelope.to_vec()))
+            }
+            StoredStatus::MixAccepted(pending) => Self::Accepted(Box::new((*pending).into())),
+        })
+    }
+}
+
+impl fmt::Debug for MixSecrets {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("MixSecrets(..)")
+    }
+}
