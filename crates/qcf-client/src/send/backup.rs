@@ -7,6 +7,7 @@ use qcf_protocol::{
     Digest,
     backup::{BackupKey, RequestBackup},
 };
+use tokio::time::Instant;
 
 use super::{
     BackupStatus, PendingReceipt, RecordBuilder, SendOptions, SendStatus,
@@ -187,6 +188,7 @@ impl Client {
         let prepared = prepared.expect("a backup has no input that can be invalid")?;
         let id = prepared.sealed_draft.submission.compute_id();
         let stored = PendingBackup { id, request_id: backup.id, status: prepared.to_status() };
+        let commit_start = Instant::now();
         let is_open = self.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 match transaction.get::<OpenRequest>(&stored.request_id)? {
@@ -199,7 +201,7 @@ impl Client {
         if let Ok(false) = is_open.await {
             return Err(Refusal::Interrupted);
         }
-        let result = delivery.upload_envelope(operation, id, &prepared).await;
+        let result = delivery.upload_envelope(operation, id, &prepared, commit_start).await;
         if let Err(error) = &result
             && !error.was_sent
         {

@@ -3,7 +3,7 @@
 
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use qcf_protocol::Digest;
 use tokio::{
     sync::Semaphore,
@@ -11,8 +11,8 @@ use tokio::{
 };
 
 use super::{
-    EncodedEnvelope, OutboxEntry, PendingReceipt, SendStatus, outbox::PendingSend,
-    status::SendEvent,
+    EncodedEnvelope, OutboxEntry, PendingReceipt, SendStatus, commit_padding::pad_commit,
+    outbox::PendingSend, status::SendEvent,
 };
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
@@ -68,8 +68,10 @@ pub(crate) struct PendingCollection {
 
 /// What one turn has done with an outbox entry.
 enum TurnResult {
-    /// Holds `None` for a backup, and if the entry was deleted meanwhile.
-    Final(Option<Box<OutboxEntry>>),
+    /// The outcome is known, and not stored yet.
+    Collected(Digest, SendEvent),
+    /// What `Collected` becomes once it is stored, except for a backup or a deleted entry.
+    Final(Box<OutboxEntry>),
     RetryAt(Digest, Instant),
     /// Like `RetryAt`, after the request to the mix has failed.
     Failed(Digest, Instant, Box<UnknownCause>),
@@ -128,7 +130,7 @@ impl Client {
         let mut report = report?;
         // An error must not discard the report's messages. The next call repeats the collection.
         for result in results.unwrap_or_default() {
-            if let TurnResult::Final(Some(entry)) = result {
+            if let TurnResult::Final(entry) = result {
                 report.finished_sends.push(*entry);
             }
         }
@@ -167,11 +169,11 @@ impl Client {
             let interval = if results.is_ok() { RESCAN_INTERVAL } else { OUTAGE_RETRY_INTERVAL };
             for result in results.unwrap_or_default() {
                 match result {
-                    TurnResult::Final(entry) => entry.into_iter().for_each(&on_final),
+                    TurnResult::Final(entry) => on_final(entry),
                     TurnResult::RetryAt(id, time) | TurnResult::Failed(id, time, _) => {
                         retry_times.insert(id, time);
                     }
-                    TurnResult::Unreachable(_) => {}
+                    TurnResult::Collected(..) | TurnResult::Unreachable(_) => {}
                 }
             }
             // The time of the next connection must not show how long an answer took to open.
@@ -235,9 +237,27 @@ impl Client {
                 (checkpoint.as_ref().ok(), Semaphore::new(connection_count));
             let turns =
                 entries.into_iter().map(|entry| self.run_turn(entry, checkpoint, &connections));
-            FuturesUnordered::from_iter(turns).take_until(sleep_until(deadline)).try_collect().await
+            let turns = FuturesUnordered::from_iter(turns).take_until(sleep_until(deadline));
+            self.store_outcomes(turns.collect().await).await
         };
         self.store_transitions_during(Box::pin(run_all)).await
+    }
+
+    /// Stores all outcomes in one commit, whose cost grows with the profile. A call that ends before it
+    /// loses nothing, since a receipt can be collected again. Then fails if a turn has failed.
+    async fn store_outcomes(
+        &self,
+        turns: Vec<Result<TurnResult, Error>>,
+    ) -> Result<Vec<TurnResult>, Error> {
+        let (mut events, mut results) = (Vec::new(), Vec::new());
+        for turn in turns {
+            match turn {
+                Ok(TurnResult::Collected(id, event)) => events.push((id, event)),
+                result => results.push(result),
+            }
+        }
+        let entries = self.record_events(events).await?.into_iter();
+        entries.map(|entry| Ok(TurnResult::Final(entry.into()))).chain(results).collect()
     }
 
     /// Without a `checkpoint` the time is unknown, but the mix may hold an answer from before the
@@ -249,9 +269,7 @@ impl Client {
         connections: &Semaphore,
     ) -> Result<TurnResult, Error> {
         let id = entry.id;
-        let Some(pending) = entry.status.get_pending_receipt() else {
-            return Ok(TurnResult::Final(None));
-        };
+        let pending = entry.status.get_pending_receipt().expect("the send is pending");
         let get_retry_time = || {
             let interval =
                 checkpoint.map(|it| pending.get_collection_interval(it.estimate_time_ms()));
@@ -285,7 +303,7 @@ impl Client {
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
         let (outcome, _) = pending.collect_receipt(&self.core, time_ms, permit).await;
         Ok(match SendEvent::from_outcome(&outcome) {
-            Some(event) => TurnResult::Final(self.record_event(id, event).await?.map(Box::new)),
+            Some(event) => TurnResult::Collected(id, event),
             None => match (outcome, upload_error) {
                 (Outcome::Unknown(cause @ UnknownCause::Collection(_)), _) => {
                     TurnResult::Failed(id, get_retry_time(), cause.into())
@@ -332,12 +350,14 @@ impl Client {
         envelope: &EncodedEnvelope,
         deadline: Instant,
     ) -> Result<Result<(), Option<UploadError>>, Error> {
+        let commit_start = Instant::now();
         self.record_event(id, SendEvent::UploadRepeated).await?;
         // The original call may have reported the envelope as refused since it was listed.
         let sends = self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends())).await?;
         if sends.iter().all(|send| send.id != id) {
             return Ok(Err(None));
         }
+        pad_commit(pending, commit_start, deadline).await;
         let (operation, start) = (self.core.start_operation(), Instant::now());
         let upload = pending.upload_envelope(&operation, envelope, deadline);
         let result = operation

@@ -20,13 +20,17 @@ use super::{
     SendReport, SendStatus,
     attempt::SendAttempt,
     backup::BackupUpload,
+    commit_padding::pad_commit,
     content::CheckedDraft,
     path::{PreparedSend, prepare_envelope},
     status::SendEvent,
 };
 use crate::{
     Client, Error, InputError,
-    core::{FreshCheckpoint, Operation, Outcome, Refusal, Traffic, UnknownCause, UploadError},
+    core::{
+        FreshCheckpoint, MAX_CALL_DURATION, Operation, Outcome, Refusal, Traffic, UnknownCause,
+        UploadError,
+    },
 };
 
 /// A send waits for a late receipt for one slot length, and this long at least.
@@ -38,6 +42,8 @@ pub(super) const MAX_ENVELOPE_COUNT: usize = 5;
 pub(super) struct Delivery<'a> {
     client: &'a Client,
     options: SendOptions,
+    /// When the last upload ended, and the commit of its result began.
+    upload_end: Instant,
     /// True at every await, so that an interruption can return it.
     pub report: SendReport,
 }
@@ -98,7 +104,7 @@ impl<'a> Delivery<'a> {
             privacy_warning: None,
             traffic: Traffic::default(),
         };
-        Self { client, options, report }
+        Self { client, options, upload_end: Instant::now(), report }
     }
 
     /// Fails only before anything has left the device.
@@ -130,6 +136,7 @@ impl<'a> Delivery<'a> {
                     break;
                 }
             };
+            let commit_start = Instant::now();
             let (start_sender, mut start_receiver) = oneshot::channel();
             let (stored, is_stopped) = {
                 let mut store = pin!(self.store_envelope(draft.clone(), &prepared, start_sender));
@@ -157,7 +164,7 @@ impl<'a> Delivery<'a> {
                 self.report.traffic += operation.get_traffic();
                 break;
             }
-            let deliver = self.deliver_envelope(operation, id, &prepared, backup);
+            let deliver = self.deliver_envelope(operation, id, &prepared, commit_start, backup);
             match run_until_interrupted(deliver, stop.as_mut(), attempt).await {
                 Ok(Delivered::MissedSlot) => continue,
                 Err(Interruption::Deleted)
@@ -178,17 +185,21 @@ impl<'a> Delivery<'a> {
         operation: Operation,
         id: Digest,
         prepared: &PreparedSend,
+        commit_start: Instant,
         backup: Option<(BackupKey, RequestBackup)>,
     ) -> Delivered {
         let (client, skips_receipt) = (self.client, self.options.skips_receipt);
-        let result = self.upload_envelope(operation, id, prepared).await;
+        let result = self.upload_envelope(operation, id, prepared, commit_start).await;
         let (checkpoint, pending) =
             (&prepared.checkpoint, result.as_ref().unwrap_or(&prepared.pending));
         if let Outcome::Refused(_) = self.report.outcome {
             return self.report.id.map_or(Delivered::MissedSlot, |_| Delivered::Finished);
         }
         let upload = match backup {
-            Some(backup) => Box::pin(client.upload_backup(&backup)).await.ok(),
+            Some(backup) => {
+                pad_commit(pending, self.upload_end, self.upload_end + MAX_CALL_DURATION).await;
+                Box::pin(client.upload_backup(&backup)).await.ok()
+            }
             None => None,
         };
         if upload.as_ref().is_some_and(BackupUpload::is_accepted) {
@@ -281,23 +292,28 @@ impl<'a> Delivery<'a> {
         matches!(entry, Ok(Some(OutboxEntry { status: SendStatus::Refused, .. })))
     }
 
-    /// Returns the state of the accepted envelope.
+    /// Returns the state of the accepted envelope. Its storage began at `commit_start`, directly after
+    /// its preparation.
     pub async fn upload_envelope(
         &mut self,
         operation: Operation,
         id: Digest,
         prepared: &PreparedSend,
+        commit_start: Instant,
     ) -> Result<PendingReceipt, UploadError> {
         let PreparedSend { checkpoint, envelope, pending, .. } = prepared;
         self.options.report_progress(SendProgress::Uploading { id });
         // An interruption drops `operation`, so its traffic so far is reported first.
         let earlier_traffic = self.report.traffic.clone();
         self.report.traffic += operation.get_traffic();
-        let deadline = checkpoint.to_instant(pending.get_upload_deadline_ms());
-        let result = pending.upload_envelope(&operation, envelope, deadline).await;
+        // The instant changes if the device sleeps.
+        let get_deadline = || checkpoint.to_instant(pending.get_upload_deadline_ms());
+        pad_commit(pending, commit_start, get_deadline()).await;
+        let result = pending.upload_envelope(&operation, envelope, get_deadline()).await;
         self.report.traffic = earlier_traffic;
         self.report.traffic += operation.get_traffic();
         drop(operation);
+        self.upload_end = Instant::now();
         match &result {
             Ok(accepted) => {
                 self.report.is_accepted = self.report.backup_status != Some(BackupStatus::Missing);

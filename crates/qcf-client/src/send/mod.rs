@@ -8,6 +8,7 @@ mod backup;
 mod backup_status;
 mod claim;
 mod collection;
+mod commit_padding;
 mod content;
 mod deletion;
 mod delivery;

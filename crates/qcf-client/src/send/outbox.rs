@@ -123,25 +123,24 @@ impl Client {
         id: Digest,
         event: SendEvent,
     ) -> Result<Option<OutboxEntry>, ProfileError> {
+        Ok(self.record_events(vec![(id, event)]).await?.pop())
+    }
+
+    /// Like [`Self::record_event`] for each of `events`, in one commit.
+    pub(super) async fn record_events(
+        &self,
+        events: Vec<(Digest, SendEvent)>,
+    ) -> Result<Vec<OutboxEntry>, ProfileError> {
+        if events.is_empty() {
+            return Ok(Vec::new());
+        }
         let network = self.core.get_network();
-        let recorded = self.profile.run_blocking(move |profile| {
-            profile.write(|transaction| {
-                let Some(entry) = transaction.get::<OutboxEntry>(&id)? else {
-                    return transaction.apply_backup_event(&id, event).map(|()| None);
-                };
-                let mut entry = entry.apply_event(event);
-                if entry.status == SendStatus::Refused {
-                    transaction.close_request(&id)?;
-                    entry.session_key = None;
-                }
-                transaction.store_network(&network)?;
-                if entry.status.is_resolved() {
-                    transaction.delete::<OutcomeSearch>(&id)?;
-                }
-                transaction.put_outbox_entry(&entry).map(|()| Some(entry))
-            })
-        });
-        recorded.await
+        let apply_events = move |transaction: &Transaction| {
+            transaction.store_network(&network)?;
+            let entries = events.into_iter().map(|(id, event)| transaction.apply_event(&id, event));
+            entries.filter_map(Result::transpose).collect()
+        };
+        self.profile.run_blocking(move |profile| profile.write(apply_events)).await
     }
 
     /// Replaces entry `id`, of which the original send has uploaded no byte, with its draft. Returns
@@ -165,6 +164,21 @@ impl Client {
 }
 
 impl Transaction<'_> {
+    fn apply_event(&self, id: &Digest, event: SendEvent) -> StorageResult<Option<OutboxEntry>> {
+        let Some(entry) = self.get::<OutboxEntry>(id)? else {
+            return self.apply_backup_event(id, event).map(|()| None);
+        };
+        let mut entry = entry.apply_event(event);
+        if entry.status == SendStatus::Refused {
+            self.close_request(id)?;
+            entry.session_key = None;
+        }
+        if entry.status.is_resolved() {
+            self.delete::<OutcomeSearch>(id)?;
+        }
+        self.put_outbox_entry(&entry).map(|()| Some(entry))
+    }
+
     pub(super) fn put_outbox_entry(&self, entry: &OutboxEntry) -> StorageResult<()> {
         let id = entry.get_id();
         if entry.status.get_pending_receipt().is_some() {

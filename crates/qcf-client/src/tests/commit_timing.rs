@@ -368,7 +368,6 @@ async fn measure_upload_delay(commit_duration: Duration) -> Duration {
 
 /// See journal/bug-timing-1.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the upload shows the commit's duration")]
 async fn upload_starts_at_the_same_time_after_a_short_and_a_long_commit() {
     let short_delay = measure_upload_delay(Duration::ZERO).await;
     let long_delay = measure_upload_delay(Duration::from_millis(800)).await;

@@ -361,6 +361,30 @@ async fn no_request_for_an_answer_waits_until_another_answer_is_opened_and_store
     assert!(entries.unwrap().iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
 }
 
+/// journal/bug-collect-1.md
+#[tokio::test(start_paused = true)]
+async fn commit_count_of_a_collection_does_not_grow_with_its_receipts() {
+    let mut commit_counts = Vec::new();
+    for send_count in [1, 20] {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        for _ in 0..send_count {
+            let _ = send_without_waiting(&user).await;
+        }
+        simulation.advance_time(60_000);
+        // Bytes 24 to 27 of an SQLite file count its commits.
+        let read_commit_count = || {
+            let bytes = std::fs::read(user.directory.path().join("profile.db")).unwrap();
+            u32::from_be_bytes(bytes[24..28].try_into().unwrap())
+        };
+        let start_count = read_commit_count();
+        let entries = user.resolve_outbox().await.unwrap();
+        assert!(entries.iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
+        commit_counts.push(read_commit_count() - start_count);
+    }
+    assert_eq!(commit_counts, [1, 1]);
+}
+
 /// A lying exit chooses the checkpoint by mailbox, and a lying server then presents it in a response.
 #[tokio::test(start_paused = true)]
 async fn checkpoint_of_an_opened_answer_is_verified_again_when_a_server_sends_it() {

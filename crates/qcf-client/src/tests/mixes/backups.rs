@@ -32,7 +32,7 @@ async fn interrupted_send_is_accepted_only_if_a_mix_has_its_backup_too() {
     let simulation = Simulation::with_mixes(4, 4, SLOT_S);
     let (source, _) = create_source(&simulation).await;
     let mut states = Vec::new();
-    for delay_ms in (5..2500).step_by(90) {
+    for delay_ms in (5..5500).step_by(90) {
         let (draft, options) = (create_draft("note"), SendOptions::default());
         let stop = sleep(Duration::from_millis(delay_ms));
         let report = source.send_with_options(&draft, &options, stop).await.unwrap();
