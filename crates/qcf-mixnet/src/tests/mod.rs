@@ -1,4 +1,5 @@
-//! Tests of whole steps. They are inside the crate so that a faulty party can use its secrets.
+//! Tests of whole steps. They are inside the crate so that a faulty party can use its internals.
 
 mod batch;
-mod fixture;
+pub(crate) mod fixture;
+mod vectors;
