@@ -16,6 +16,9 @@ use happy_eyeballs::race_connections;
 use resolver::{Family, Resolver};
 use tokio::net::TcpStream;
 
+/// On a network without IPv4, these systems translate an IPv4 address only in `getaddrinfo`.
+const NEEDS_NAT64_LOOKUP: bool = cfg!(target_vendor = "apple");
+
 static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| Resolver::new(resolver::call_getaddrinfo));
 
 /// Connects to `endpoint`, which has the form `host:port`.
@@ -40,7 +43,12 @@ pub async fn connect_with<T, F: Future<Output = io::Result<T>>>(
 ) -> io::Result<T> {
     let literal = host.parse().map(|ip| SocketAddr::new(ip, port));
     if let Ok(address) = literal.or_else(|_| format!("{host}:{port}").parse()) {
-        return connect(address).await;
+        return match address.ip() {
+            IpAddr::V4(ip) if NEEDS_NAT64_LOOKUP && !ip.is_loopback() => {
+                connect_through_nat64(&RESOLVER, ip, |ip| connect((ip, port).into())).await
+            }
+            _ => connect(address).await,
+        };
     }
     let (host, connect) = (host.to_ascii_lowercase(), |ip: IpAddr| connect((ip, port).into()));
     // RFC 6761, section 6.3: a hosts file without `::1` must not cause a DNS query. IPv4 is first,
@@ -56,11 +64,42 @@ pub async fn connect_with<T, F: Future<Output = io::Result<T>>>(
     race_connections(ipv6, ipv4, connect).await
 }
 
+/// Races `ip` against the IPv6 addresses that the system synthesizes for it, if any.
+async fn connect_through_nat64<T, F: Future<Output = io::Result<T>>>(
+    resolver: &Resolver,
+    ip: Ipv4Addr,
+    connect: impl Fn(IpAddr) -> F,
+) -> io::Result<T> {
+    let synthesize_addresses = async {
+        let addresses = resolver.resolve_host(&ip.to_string(), Family::Any).await?;
+        Ok(addresses.into_iter().filter(IpAddr::is_ipv6).collect())
+    };
+    race_connections(synthesize_addresses, async { Ok(vec![ip.into()]) }, connect).await
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::ok;
 
     use super::*;
+
+    /// `connect` is a mock, so no packet is sent.
+    #[tokio::test]
+    async fn ipv4_literal_connects_with_and_without_nat64() {
+        let ip = Ipv4Addr::new(192, 0, 2, 1);
+        let translator = Resolver::new(|host, family| {
+            assert_eq!(family, Family::Any);
+            Ok(vec![format!("64:ff9b::{host}").parse().unwrap()])
+        });
+        let connect_ipv6 = async |ip: IpAddr| match ip {
+            IpAddr::V6(_) => Ok(ip.to_string()),
+            IpAddr::V4(_) => Err(io::ErrorKind::NetworkUnreachable.into()),
+        };
+        let address = connect_through_nat64(&translator, ip, connect_ipv6).await.unwrap();
+        assert_eq!(address, "64:ff9b::c000:201");
+        let failing_resolver = Resolver::new(|_, _| Err(io::Error::other("no name server")));
+        assert_eq!(connect_through_nat64(&failing_resolver, ip, ok).await.unwrap(), ip);
+    }
 
     #[tokio::test]
     async fn literal_address_is_used_as_it_is() {

@@ -24,6 +24,8 @@ const MAX_LOOKUP_COUNT: usize = 1024;
 pub enum Family {
     Ipv6,
     Ipv4,
+    /// Only for an IPv4 address, which needs no query.
+    Any,
 }
 
 type LookupFunction = fn(&str, Family) -> io::Result<Vec<IpAddr>>;
@@ -81,11 +83,12 @@ impl Resolver {
 /// Asks for one family, because a call for both waits for a name server that drops AAAA queries.
 pub fn call_getaddrinfo(host: &str, family: Family) -> io::Result<Vec<IpAddr>> {
     let family = match family {
-        Family::Ipv6 => AddrFamily::Inet6,
-        Family::Ipv4 => AddrFamily::Inet,
+        Family::Ipv6 => AddrFamily::Inet6.into(),
+        Family::Ipv4 => AddrFamily::Inet.into(),
+        Family::Any => AddrInfoHints::default().address,
     };
     let hints = AddrInfoHints {
-        address: family.into(),
+        address: family,
         socktype: SockType::Stream.into(),
         ..AddrInfoHints::default()
     };
