@@ -126,7 +126,7 @@ impl Operation {
         self.state.suspension.start_heartbeat();
         let start = Instant::now();
         // A dial during an earlier call is no part of this attempt.
-        self.get_context().take_failed_dial_time();
+        self.get_context().take_dial_wait_time();
         let connect = || self.core.0.transport.connect(self.get_context());
         let mut result = connect().await.map_err(|error| error.kind);
         if matches!(result, Err(ErrorKind::RelayUnavailable(_))) && self.ask_former_relays().await {
@@ -134,8 +134,9 @@ impl Operation {
             result = connect().await.map_err(|error| error.kind);
         }
         result?;
-        let failed_time = self.get_context().take_failed_dial_time();
-        self.add_link_time(start.elapsed().saturating_sub(failed_time));
+        // The last quarter of a step is for a stale result.
+        let wait_time = self.get_context().take_dial_wait_time().min(self.get_timeout() * 3 / 4);
+        self.add_link_time(start.elapsed().saturating_sub(wait_time));
         self.follow_relay_epoch().await
     }
 

@@ -1,36 +1,19 @@
 //! Connecting an operation to the first of its relays that works and hides no servers.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use qcf_channel::MAX_ROUND_TRIP;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
 
 use super::{
     ErrorKind, FirstRelay, OperationContext,
-    pool::{CONNECT_TIMEOUT, Pool, Pooling, RelayConnection},
+    dial::{DialAction, DialConditions, DialRace},
+    pool::{Pool, Pooling, RelayConnection},
     selection::EpochClaim,
 };
-
-/// A direct connection takes two round trips. After this long, plus two round trips if they are
-/// measured, the next relay is dialed as well. The delay doubles each time, because the link may be the cause.
-const DIAL_STAGGER: Duration = Duration::from_millis(400);
-/// The same for a proxy, which takes one round trip to connect once it has a circuit.
-const PROXY_CONNECT_STAGGER: Duration = MAX_ROUND_TRIP.saturating_add(PROXY_HANDSHAKE_STAGGER);
-/// The TLS handshake behind a proxy may take this much longer than the proxy took to connect.
-const PROXY_HANDSHAKE_STAGGER: Duration = Duration::from_secs(2);
-/// An operation that has left a relay returns to it if no other connects within this time plus
-/// [`REPLACEMENT_ROUND_TRIP_COUNT`] measured round trips.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
-const REPLACEMENT_ROUND_TRIP_COUNT: u32 = 5;
-/// A later dial on a new circuit would only prolong the failure of an outage.
-const MAX_REDIAL_DELAY: Duration = Duration::from_secs(30);
-/// The wait for overtaken dials takes this much of a step's timeout at most. It covers three paused relays.
-const MAX_OVERTAKEN_DIAL_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub struct Connector<'a> {
@@ -58,26 +41,13 @@ impl<'a> Connector<'a> {
     ) -> Result<Arc<RelayConnection>, ErrorKind> {
         let selection = &self.context.selection;
         loop {
-            let is_replacement = selection.lock().is_avoiding_relays();
-            let round_trip = self.context.get_meter().get_round_trip();
-            let duration = match is_replacement {
-                true => REPLACEMENT_TIMEOUT + REPLACEMENT_ROUND_TRIP_COUNT * round_trip,
-                false => CONNECT_TIMEOUT,
-            };
-            let start = Instant::now();
-            let result = timeout(duration, self.dial_candidates(excluded)).await;
-            let describe_timeout =
-                |_| Err(ErrorKind::RelayUnavailable(format!("no connection within {duration:?}")));
-            let connection = match result.unwrap_or_else(describe_timeout) {
-                Ok(connection) => connection,
-                Err(_) if is_replacement => {
-                    let mut selection = selection.lock();
-                    // The round trips of a slow link remain link time.
-                    selection.failed_dial_time += start.elapsed().min(REPLACEMENT_TIMEOUT);
-                    selection.accept_outage();
+            let has_fallback = selection.lock().is_avoiding_relays();
+            let connection = match self.run_race(excluded, has_fallback).await {
+                Err(_) if has_fallback => {
+                    selection.lock().accept_outage();
                     continue;
                 }
-                Err(error) => return Err(error),
+                result => result?,
             };
             // A relay of a later epoch rightly lists other servers.
             let (relay_index, epoch) = (connection.relay_index, connection.get_greeting().epoch);
@@ -128,134 +98,59 @@ impl<'a> Connector<'a> {
         self.context.selection.lock().demote_relay(relay_index);
     }
 
-    /// Dials the candidates in order, and returns the first connection.
-    async fn dial_candidates(
+    /// Does the I/O of a [`DialRace`] among the relays that are not in `excluded`.
+    async fn run_race(
         self,
         excluded: &mut Vec<usize>,
+        has_fallback: bool,
     ) -> Result<Arc<RelayConnection>, ErrorKind> {
-        let candidates = self.context.selection.lock().list_candidates(excluded);
-        let mut stagger_factor = 1u32;
-        let (mut undialed, mut dials) = (candidates.iter().copied(), FuturesUnordered::new());
-        let (start, mut errors) = (Instant::now(), Vec::new());
-        let (mut has_redialed, mut redial_index) = (false, None);
-        let (mut running_starts, mut deferred_indexes) = (Vec::new(), VecDeque::new());
-        loop {
-            let dial_start = Instant::now();
-            dials.extend(undialed.next().or(redial_index.take()).map(|index| {
-                running_starts.push(dial_start);
-                self.pool
-                    .connect_relay(index, self.context)
-                    .map(move |result| (index, dial_start, result))
-            }));
-            let result = tokio::select! {
-                biased;
-                result = dials.next() => result,
-                () = self.wait_until_dial_is_late(stagger_factor) => {
-                    stagger_factor = stagger_factor.saturating_mul(2);
-                    if undialed.len() == 0 && dials.len() == 1 && !has_redialed {
-                        has_redialed = true;
-                        let late_index = candidates.iter().find(|index| !excluded.contains(index));
-                        redial_index = late_index.copied().filter(|_| self.should_redial(start));
-                        redial_index.inspect(|&index| self.context.connections.detach_dial(index));
+        let Self { pool, context } = self;
+        let candidates = context.selection.lock().list_candidates(excluded);
+        let (route, relay_count) = (pool.get_route(), pool.get_relay_count());
+        let mut race =
+            DialRace::start(route, &candidates, relay_count, has_fallback, self.read_conditions());
+        let (stage_sender, mut stages) = mpsc::unbounded_channel();
+        let mut dials = FuturesUnordered::new();
+        let (result, winner) = loop {
+            match race.pop_action() {
+                Some(DialAction::Dial { id, relay_index, needs_new_circuit }) => {
+                    if needs_new_circuit {
+                        context.connections.detach_dial(relay_index);
                     }
-                    continue;
+                    let stage_sender = &stage_sender;
+                    let on_stage = move |stage| _ = stage_sender.send((id, stage));
+                    let dial = pool.connect_relay(relay_index, context, on_stage);
+                    dials.push(dial.map(move |result| (id, result)));
                 }
-            };
-            if let Some((_, dial_start, _)) = &result {
-                running_starts.retain(|other| other != dial_start);
+                Some(DialAction::ExcludeRelay(relay_index)) => excluded.push(relay_index),
+                Some(DialAction::Fail(error)) => break (Err(error), None),
+                None => tokio::select! {
+                    biased;
+                    Some((id, stage)) = stages.recv() => race.record_stage(id, stage, Instant::now()),
+                    Some((id, result)) = dials.next() => match result {
+                        Ok(connection) => break (Ok(connection), Some(id)),
+                        Err(error) => race.record_failure(id, error, self.read_conditions()),
+                    },
+                    () = sleep_until(race.get_timer()) => race.handle_timer(self.read_conditions()),
+                },
             }
-            match result {
-                Some((index, dial_start, Ok(connection))) => {
-                    self.record_overtaken_time(dial_start - start, dial_start.elapsed());
-                    let overtaken = candidates.iter().take_while(|&&other| other != index);
-                    overtaken.for_each(|&other| self.record_failure(other));
-                    excluded.retain(|&other| other != index);
-                    return Ok(connection);
-                }
-                // The proxy may be busy with an earlier dial, so this one is repeated if all others fail.
-                Some((
-                    index,
-                    dial_start,
-                    Err(ErrorKind::ProxyUnavailable(_) | ErrorKind::DialRefused(_)),
-                )) if running_starts.iter().any(|other| *other < dial_start) => {
-                    deferred_indexes.push_back(index);
-                }
-                Some((
-                    _,
-                    _,
-                    Err(error @ (ErrorKind::ProxyUnavailable(_) | ErrorKind::DialRefused(_))),
-                )) => return Err(error),
-                // Both dials of one relay have failed.
-                Some((index, _, Err(_))) if excluded.contains(&index) => {}
-                Some((index, _, Err(error))) => {
-                    excluded.push(index);
-                    errors.push(error);
-                }
-                // The repeat is the oldest dial, so a further failure of the proxy ends the call.
-                None if !deferred_indexes.is_empty() => redial_index = deferred_indexes.pop_front(),
-                None => return Err(select_error(errors, self.pool.get_relay_count())),
-            }
+        };
+        let wait_time = race.get_wait_time(winner, Instant::now());
+        context.selection.lock().record_dial_wait(wait_time, route.max_counted_wait);
+        if let Ok(connection) = &result {
+            let superseded = candidates.iter().take_while(|&&it| it != connection.relay_index);
+            superseded.for_each(|&relay_index| self.record_failure(relay_index));
+            excluded.retain(|&relay_index| relay_index != connection.relay_index);
         }
+        result
     }
 
-    /// Returns whether the only relay that is left, whose dial is late, is dialed on a new circuit too.
-    /// A relay that has sent a wait notice is overloaded, and its circuit works.
-    fn should_redial(self, start: Instant) -> bool {
-        self.pool.proxy_address.is_some()
-            && self.context.get_meter().get_wait_notice_count() == 0
-            && start.elapsed() < MAX_REDIAL_DELAY
-    }
-
-    /// A dial that starts `wait` after the first and connects in a shorter `dial_time` shows that the link
-    /// did not cause that wait. Behind a proxy it has another circuit, and so shows nothing.
-    fn record_overtaken_time(self, wait: Duration, dial_time: Duration) {
-        if dial_time < wait && self.pool.proxy_address.is_none() {
-            self.context.selection.lock().failed_dial_time += wait.min(MAX_OVERTAKEN_DIAL_TIME);
+    fn read_conditions(self) -> DialConditions {
+        let meter = self.context.get_meter();
+        DialConditions {
+            now: Instant::now(),
+            round_trip: meter.get_round_trip(),
+            has_wait_notice: meter.get_wait_notice_count() > 0,
         }
-    }
-
-    /// Returns when the dial that has just started has taken `factor` times as long as expected.
-    async fn wait_until_dial_is_late(self, factor: u32) {
-        let (start, meter) = (Instant::now(), self.context.get_meter());
-        if self.pool.proxy_address.is_none() {
-            sleep(factor * (DIAL_STAGGER + 2 * meter.get_round_trip())).await;
-        } else if timeout(PROXY_CONNECT_STAGGER, self.context.proxy_connected.notified())
-            .await
-            .is_ok()
-        {
-            sleep(factor * (PROXY_HANDSHAKE_STAGGER + start.elapsed())).await;
-        }
-    }
-}
-
-/// Returns the most informative of `errors`. A minority of the `relay_count` relays cannot end an
-/// operation's retries by claiming another version.
-fn select_error(mut errors: Vec<ErrorKind>, relay_count: usize) -> ErrorKind {
-    let is_mismatch = |error: &ErrorKind| matches!(error, ErrorKind::RelayVersion { .. });
-    let mismatch_count = errors.iter().filter(|error| is_mismatch(error)).count();
-    errors.sort_by_key(is_mismatch);
-    match errors.pop() {
-        Some(error) if is_mismatch(&error) && 2 * mismatch_count <= relay_count => {
-            ErrorKind::RelayUnavailable(error.to_string())
-        }
-        Some(error) => error,
-        None => ErrorKind::RelayUnavailable("the network file lists no relay".into()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use qcf_protocol::version::VersionMismatch;
-
-    use super::*;
-
-    #[test]
-    fn mismatch_is_always_named_but_permanent_only_at_most_relays() {
-        let mismatch = VersionMismatch { remote_version: 2 };
-        let mismatch = ErrorKind::RelayVersion { address: "relay.example:443".into(), mismatch };
-        let refusal = ErrorKind::RelayUnavailable("connection refused".into());
-        let errors = vec![mismatch.clone(), mismatch.clone(), refusal];
-        assert_eq!(select_error(errors.clone(), 3), mismatch);
-        assert_eq!(select_error(errors, 4), ErrorKind::RelayUnavailable(mismatch.to_string()));
     }
 }

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use qcf_channel::LinkMeter;
 use qcf_protocol::Network;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 use super::{
     dial_policy::{DialGuard, DialPolicy},
@@ -51,8 +51,6 @@ pub struct OperationContext {
     pub(super) dial_guard: Option<DialGuard>,
     /// Held by the one call that waits for a further relay during an outage.
     pub(super) outage_dial: tokio::sync::Mutex<()>,
-    /// Notified whenever the proxy has connected to a relay, before the TLS handshake.
-    pub(super) proxy_connected: Arc<Notify>,
 }
 
 impl OperationContext {
@@ -70,7 +68,6 @@ impl OperationContext {
             connections: Connections::default(),
             dial_guard: None,
             outage_dial: tokio::sync::Mutex::default(),
-            proxy_connected: Arc::default(),
         }
     }
 
@@ -106,9 +103,9 @@ impl OperationContext {
         self.meter.get_transfer_time() + self.get_queue_time()
     }
 
-    /// Returns the time spent waiting for relays that did not connect, and resets it.
-    pub(crate) fn take_failed_dial_time(&self) -> Duration {
-        std::mem::take(&mut self.selection.lock().failed_dial_time)
+    /// See [`RelaySelection::take_dial_wait_time`].
+    pub(crate) fn take_dial_wait_time(&self) -> Duration {
+        self.selection.lock().take_dial_wait_time()
     }
 
     pub(crate) fn get_queue_time(&self) -> Duration {

@@ -33,7 +33,7 @@ pub async fn check_relays(pool: &Pool, context: &OperationContext) -> Vec<RelayH
     let roster = &network.get_config().roster;
     let check_relay = |(index, relay_index)| async move {
         let start = Instant::now();
-        let connection = pool.connect_relay(relay_index, context).await;
+        let connection = pool.connect_relay(relay_index, context, drop).await;
         let server_count = connection.as_ref().ok().map(|connection| {
             let keys = roster.members.iter().map(|member| &member.descriptor.identity_key);
             keys.filter(|key| connection.get_greeting().keys.has_entry(key)).count()

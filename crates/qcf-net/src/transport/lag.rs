@@ -10,11 +10,9 @@ use qcf_channel::Connection;
 use qcf_protocol::oblivious::MAX_SEALED_SIZE;
 use tokio::time::sleep;
 
-use super::pool::{PROXY_SILENCE_TIMEOUT, Pool};
+use super::pool::Pool;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A direct connection may lag for this long, plus twice the duration of its handshake.
-const LAG_TIMEOUT: Duration = Duration::from_secs(2);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Half of the lowest supported bandwidth.
 const MIN_BYTES_PER_S: f64 = 2000.0;
 
@@ -30,8 +28,7 @@ pub enum MessageLimit {
 
 /// Returns once `connection` lags although the link does not explain it.
 pub async fn wait_until_trickling(pool: &Pool, connection: &Connection, limit: MessageLimit) {
-    let base = if pool.proxy_address.is_some() { PROXY_SILENCE_TIMEOUT } else { LAG_TIMEOUT };
-    let timeout = base + 2 * connection.get_handshake_time();
+    let timeout = pool.get_route().lag_timeout + 2 * connection.get_handshake_time();
     let read_totals = || (connection.get_lag().duration, pool.received_bytes.load(Relaxed));
     let (mut start_lag, mut start_bytes) = read_totals();
     loop {

@@ -5,6 +5,7 @@
 
 mod connector;
 mod context;
+mod dial;
 mod dial_policy;
 mod exchange;
 mod health;

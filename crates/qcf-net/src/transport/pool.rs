@@ -16,8 +16,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use qcf_channel::{
-    ChannelError, Connection, ConnectionOptions, LinkMeter, MAX_GREETING_BYTES, MAX_ROUND_TRIP,
-    connect_tcp,
+    ChannelError, Connection, ConnectionOptions, LinkMeter, MAX_GREETING_BYTES, connect_tcp,
 };
 use qcf_crypto::ed25519;
 use qcf_protocol::{
@@ -25,22 +24,14 @@ use qcf_protocol::{
     oblivious::{MAX_SEALED_SIZE, RelayGreeting, VerifiedGatewayKey},
 };
 use rand::seq::SliceRandom;
-use tokio::{
-    sync::Notify,
-    time::{Instant, timeout},
-};
-
+use tokio::time::Instant;
 use tokio_util::io::InspectReader;
 
-use super::{ErrorKind, OperationContext, Socks5Dialer, Socks5Error};
+use super::{
+    ErrorKind, OperationContext, Socks5Dialer, Socks5Error,
+    dial::{DialProgress, Route, Stage},
+};
 
-/// The TCP handshake and the TLS handshake each take one round trip, which is not yet measured.
-const HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(2);
-/// For all relays together, and for one that says that it is overloaded.
-pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
-/// The circuits of an anonymity network often pause for a few seconds.
-pub const PROXY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Once one connection has stalled, another that lags this long does not show a working link.
 const STALL_LAG: Duration = Duration::from_secs(2);
 /// Under [`Pooling::Shared`], the interval between attempts to use a failed relay again.
@@ -107,7 +98,7 @@ pub struct Connections {
 
 enum ConnectionState {
     /// The dial ends with the last call that waits for it.
-    Dialing(WeakShared<BoxFuture<'static, DialResult>>),
+    Dialing(WeakShared<BoxFuture<'static, DialResult>>, DialProgress),
     Open(Arc<RelayConnection>),
 }
 
@@ -120,9 +111,12 @@ struct Relay {
     failure_time: Mutex<Option<Instant>>,
 }
 
-struct Proxy {
-    dialer: Socks5Dialer,
-    connected: Arc<Notify>,
+/// The parameters of one dial.
+struct DialOptions {
+    route: Route,
+    proxy: Option<Socks5Dialer>,
+    meter: Arc<LinkMeter>,
+    progress: DialProgress,
 }
 
 impl Pool {
@@ -149,6 +143,10 @@ impl Pool {
             })
         };
         *listed_indexes = entries.iter().map(find_or_add).collect();
+    }
+
+    pub fn get_route(&self) -> Route {
+        if self.proxy_address.is_some() { Route::ANONYMITY_NETWORK } else { Route::DIRECT }
     }
 
     pub fn list_relay_indexes(&self) -> Vec<usize> {
@@ -186,11 +184,13 @@ impl Pool {
         self.get_relay(relay_index).record_failure();
     }
 
-    /// Returns the operation's connection to a relay, and dials it if there is none.
+    /// Returns the operation's connection to a relay, and dials it if there is none. `on_stage` follows
+    /// that dial.
     pub async fn connect_relay(
         &self,
         relay_index: usize,
         context: &OperationContext,
+        on_stage: impl Fn(Stage),
     ) -> DialResult {
         if let Some(guard) = &context.dial_guard {
             guard.check_dial().await?;
@@ -198,30 +198,26 @@ impl Pool {
         if let Some(dial) = self.get_shared_dial(relay_index, context) {
             return dial.await;
         }
-        let dial = {
+        let (dial, progress) = {
             let mut states = context.connections.states.lock();
             let running_dial = match states.get(&relay_index) {
                 Some(ConnectionState::Open(connection)) if !connection.channel.is_closed() => {
                     return Ok(connection.clone());
                 }
-                Some(ConnectionState::Dialing(dial)) => dial.upgrade(),
+                Some(ConnectionState::Dialing(dial, progress)) => {
+                    dial.upgrade().zip(Some(progress.clone()))
+                }
                 _ => None,
             };
             running_dial.unwrap_or_else(|| {
-                // New credentials give a new circuit, and the last one may be what failed.
-                let proxy = self.proxy_address.clone().map(|address| Proxy {
-                    dialer: Socks5Dialer::new(address),
-                    connected: context.proxy_connected.clone(),
-                });
-                let relay = self.get_relay(relay_index);
-                let dial = relay.dial(proxy, context.get_meter().clone()).boxed().shared();
-                states.extend(
-                    dial.downgrade().map(|dial| (relay_index, ConnectionState::Dialing(dial))),
-                );
-                dial
+                let (dial, progress) = self.create_dial(relay_index, context.get_meter().clone());
+                let state =
+                    dial.downgrade().map(|it| ConnectionState::Dialing(it, progress.clone()));
+                states.extend(state.map(|state| (relay_index, state)));
+                (dial, progress)
             })
         };
-        let connection = dial.await?;
+        let connection = progress.follow_dial(dial, on_stage).await?;
         if let Some(guard) = &context.dial_guard {
             guard.close_on_refusal(&connection.channel);
         }
@@ -231,6 +227,15 @@ impl Pool {
             .lock()
             .insert(relay_index, ConnectionState::Open(connection.clone()));
         Ok(connection)
+    }
+
+    fn create_dial(&self, relay_index: usize, meter: Arc<LinkMeter>) -> (Dial, DialProgress) {
+        // New credentials give a new circuit, and the last one may be what failed.
+        let proxy = self.proxy_address.clone().map(Socks5Dialer::new);
+        let progress = DialProgress::default();
+        let options =
+            DialOptions { route: self.get_route(), proxy, meter, progress: progress.clone() };
+        (self.get_relay(relay_index).dial(options).boxed().shared(), progress)
     }
 
     /// Returns `None` under [`Pooling::PerOperation`].
@@ -243,7 +248,7 @@ impl Pool {
         };
         let mut dials = self.shared_dials.lock();
         dials.get(&key).filter(is_usable).cloned().or_else(|| {
-            let dial = self.get_relay(relay_index).dial(None, Arc::default()).boxed().shared();
+            let (dial, _) = self.create_dial(relay_index, Arc::default());
             tokio::spawn(dial.clone());
             dials.insert(key, dial.clone());
             Some(dial)
@@ -306,7 +311,7 @@ impl Connections {
     /// method has an effect, so concurrent calls share the second dial.
     pub fn detach_dial(&self, relay_index: usize) {
         let mut states = self.states.lock();
-        if matches!(states.get(&relay_index), Some(ConnectionState::Dialing(_)))
+        if matches!(states.get(&relay_index), Some(ConnectionState::Dialing(..)))
             && !self.has_detached_dial.swap(true, Relaxed)
         {
             states.remove(&relay_index);
@@ -320,7 +325,7 @@ impl Connections {
                 !connection.channel.is_responsive()
                     || (has_abandoned && connection.may_be_stalled()),
             ),
-            ConnectionState::Dialing(_) => None,
+            ConnectionState::Dialing(..) => None,
         });
         is_silent.reduce(|left, right| left && right).unwrap_or(has_abandoned)
     }
@@ -331,8 +336,8 @@ impl Relay {
         self.failure_time.lock().get_or_insert_with(Instant::now);
     }
 
-    async fn dial(self: Arc<Self>, proxy: Option<Proxy>, meter: Arc<LinkMeter>) -> DialResult {
-        let result = self.establish_connection(proxy, meter).await;
+    async fn dial(self: Arc<Self>, options: DialOptions) -> DialResult {
+        let result = self.establish_connection(options).await;
         match result {
             Ok(_) => *self.failure_time.lock() = None,
             Err(ErrorKind::ProxyUnavailable(_)) => {}
@@ -343,19 +348,17 @@ impl Relay {
 
     async fn establish_connection(
         &self,
-        proxy: Option<Proxy>,
-        meter: Arc<LinkMeter>,
+        options: DialOptions,
     ) -> Result<RelayConnection, ErrorKind> {
+        let DialOptions { route: Route { silence_timeout, .. }, proxy, meter, progress } = options;
         let RelayEntry { address, key } = &self.entry;
-        let (stream, silence_timeout) = match proxy {
-            None => (self.run_tcp_handshake(connect_tcp(address)).await?, SILENCE_TIMEOUT),
+        let stream = match proxy {
+            None => self.check_stage(progress.run_stage(Stage::Tcp, connect_tcp(address)).await)?,
             Some(proxy) => {
-                let stream = proxy.dialer.connect(address).await.map_err(|error| match error {
+                proxy.open_tunnel(address, &progress).await.map_err(|error| match error {
                     Socks5Error::Proxy(cause) => ErrorKind::ProxyUnavailable(cause),
                     error @ Socks5Error::Target(_) => self.describe_failure(error),
-                })?;
-                proxy.connected.notify_waiters();
-                (stream, PROXY_SILENCE_TIMEOUT)
+                })?
             }
         };
         let received_bytes = self.received_bytes.clone();
@@ -365,13 +368,11 @@ impl Relay {
         let (options, notices) =
             (ConnectionOptions::new(MAX_SEALED_SIZE, silence_timeout), meter.clone());
         let mut handshake = Connection::establish_with_meter(stream, key, options, meter).boxed();
-        let channel = match timeout(HANDSHAKE_TIMEOUT, &mut handshake).await {
-            Err(_) if notices.get_wait_notice_count() > 0 => {
-                let result = timeout(CONNECT_TIMEOUT - HANDSHAKE_TIMEOUT, handshake).await;
-                self.check_handshake("TLS", CONNECT_TIMEOUT, result.ok())?
-            }
-            result => self.check_handshake("TLS", HANDSHAKE_TIMEOUT, result.ok())?,
-        };
+        let mut result = progress.run_stage(Stage::Handshake, &mut handshake).await;
+        if result.is_err() && notices.get_wait_notice_count() > 0 {
+            result = progress.run_stage(Stage::Queue, handshake).await;
+        }
+        let channel = self.check_stage(result)?;
         let greeting = codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)
             .map_err(|error| self.describe_failure(error))?;
         Ok(RelayConnection {
@@ -384,36 +385,17 @@ impl Relay {
         })
     }
 
-    async fn run_tcp_handshake<T>(
+    fn check_stage<T>(
         &self,
-        connect: impl Future<Output = std::io::Result<T>>,
+        result: Result<Result<T, impl Into<ChannelError>>, impl Display>,
     ) -> Result<T, ErrorKind> {
-        self.check_handshake(
-            "TCP",
-            HANDSHAKE_TIMEOUT,
-            timeout(HANDSHAKE_TIMEOUT, connect).await.ok(),
-        )
-    }
-
-    /// `result` is `None` if the handshake has not ended within `duration`.
-    fn check_handshake<T>(
-        &self,
-        protocol: &str,
-        duration: Duration,
-        result: Option<Result<T, impl Into<ChannelError>>>,
-    ) -> Result<T, ErrorKind> {
-        match result {
-            Some(result) => result.map_err(|error| match error.into() {
-                ChannelError::Version(mismatch) => {
-                    ErrorKind::RelayVersion { address: self.entry.address.clone(), mismatch }
-                }
-                error => self.describe_failure(error),
-            }),
-            None => {
-                Err(self
-                    .describe_failure(format_args!("no {protocol} handshake within {duration:?}")))
+        let result = result.map_err(|timeout| self.describe_failure(timeout))?;
+        result.map_err(|error| match error.into() {
+            ChannelError::Version(mismatch) => {
+                ErrorKind::RelayVersion { address: self.entry.address.clone(), mismatch }
             }
-        }
+            error => self.describe_failure(error),
+        })
     }
 
     fn describe_failure(&self, cause: impl Display) -> ErrorKind {

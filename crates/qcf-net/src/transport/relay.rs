@@ -14,14 +14,14 @@ use qcf_crypto::ed25519;
 use qcf_protocol::{
     Descriptor, EpochRange, ReadRequest, RelayEntry, Request, Response, registration::Step,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{
     ErrorKind, OperationContext, Transport, TransportError, TransportResponse, TransportStream,
     connector::Connector,
     exchange::{Exchange, Traffic},
     health::{self, RelayHealth},
-    lag::{MessageLimit, wait_until_trickling},
+    lag::{MessageLimit, POLL_INTERVAL, wait_until_trickling},
     pool::{Pool, Pooling, RelayConnection},
     selection::Admission,
 };
@@ -255,11 +255,21 @@ impl<'a> Call<'a> {
                 exchange.check_key_list(server)?;
             }
             // Behind a proxy the circuit may be what stalls, and a new connection has another.
-            let has_circuit = self.connector.pool.proxy_address.is_some() && !matches!(self.target, Target::Queue);
+            let has_circuit = self.connector.pool.get_route().has_circuits
+                && !matches!(self.target, Target::Queue);
+            let can_repeat = attempt_count > 1 && (has_circuit || has_candidate(&excluded));
             let mut exchange = Box::pin(attempt(exchange));
             let result = tokio::select! {
                 result = &mut exchange => result,
-                () = self.wait_until_stalled(&connection), if attempt_count > 1 && (has_circuit || has_candidate(&excluded)) => {
+                // The calls of other emails may go on to a further connection.
+                () = self.wait_until_upload_is_excess(&connection), if !can_repeat => {
+                    self.connector.record_failure(relay_index);
+                    if has_circuit {
+                        context.connections.abandon(&connection);
+                    }
+                    return Err(ErrorKind::RelayUnavailable("the upload has stalled".into()));
+                }
+                () = self.wait_until_stalled(&connection), if can_repeat => {
                     self.connector.record_failure(relay_index);
                     if has_circuit {
                         context.connections.abandon(&connection);
@@ -269,7 +279,7 @@ impl<'a> Call<'a> {
                     // The bytes of the stalled connection would go on stopping the operation's timeouts.
                     let next = next.inspect_ok(|_| context.connections.abandon(&connection));
                     // A stalled upload may resume, so a further one replaces it.
-                    if self.is_upload && context.get_meter().get_uploader_count() >= MAX_UPLOADER_COUNT {
+                    if self.is_at_upload_limit() {
                         drop(exchange);
                         return next.await;
                     }
@@ -322,6 +332,29 @@ impl<'a> Call<'a> {
         tokio::select! {
             _ = timeout(delay, channel.wait_until_silent()) => {}
             Some(()) = trickle => {}
+        }
+    }
+
+    /// Returns whether the call is an upload, and the link carries no further one.
+    fn is_at_upload_limit(&self) -> bool {
+        let uploader_count = self.connector.context.get_meter().get_uploader_count();
+        self.is_upload && uploader_count >= MAX_UPLOADER_COUNT
+    }
+
+    /// Returns when the call is an upload that stalls beside another, and a third connection could start.
+    async fn wait_until_upload_is_excess(&self, connection: &RelayConnection) {
+        let pool = self.connector.pool;
+        let has_third_path =
+            pool.get_route().has_circuits || pool.get_relay_count() > MAX_UPLOADER_COUNT as usize;
+        if !(self.is_upload && has_third_path) {
+            return std::future::pending().await;
+        }
+        loop {
+            self.wait_until_stalled(connection).await;
+            if self.is_at_upload_limit() {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
 

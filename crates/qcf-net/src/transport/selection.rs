@@ -26,8 +26,10 @@ pub struct RelaySelection {
     /// By relay index.
     claimed_epochs: HashMap<usize, u64>,
     pub admission: Admission,
-    /// The time spent waiting for relays that did not connect, which is no link time.
-    pub failed_dial_time: Duration,
+    /// The time spent waiting for relays that did not connect.
+    dial_wait_time: Duration,
+    /// The part of it that is no link time even outside an outage.
+    counted_wait_time: Duration,
 }
 
 /// A relay's unverified word that an epoch has started.
@@ -119,6 +121,19 @@ impl RelaySelection {
 
     pub fn is_outage(&self) -> bool {
         self.is_outage
+    }
+
+    pub fn record_dial_wait(&mut self, wait_time: Duration, max_counted_wait: Duration) {
+        self.dial_wait_time += wait_time;
+        self.counted_wait_time = self.dial_wait_time.min(max_counted_wait);
+    }
+
+    /// Returns the wait for relays that did not connect and that is no link time, and resets it. In an
+    /// outage that is all of it, since more time would only delay the error or the stale result.
+    pub fn take_dial_wait_time(&mut self) -> Duration {
+        let total_time = std::mem::take(&mut self.dial_wait_time);
+        let counted_time = std::mem::take(&mut self.counted_wait_time);
+        if self.is_outage { total_time } else { counted_time }
     }
 
     pub fn record_epoch_claim(&mut self, claim: EpochClaim) {

@@ -1,23 +1,14 @@
 //! TCP connections through a SOCKS5 proxy.
 
-use std::{
-    fmt::Display,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::fmt::Display;
 
 use qcf_channel::connect_tcp;
-use tokio::{
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::net::TcpStream;
 use tokio_socks::{Error as SocksError, tcp::Socks5Stream};
 use tokio_util::io::InspectReader;
 
-/// An anonymity network builds a circuit and opens a stream on it, in about four round trips.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The proxy answers the first message by itself.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+use super::dial::{DialProgress, Stage};
+
 const WRONG_PROTOCOL: &str = "it does not answer as a SOCKS5 proxy; qcf cannot use an HTTP proxy";
 
 /// Connects through a proxy under one random user name and password. Tor puts streams with
@@ -46,55 +37,58 @@ impl Socks5Dialer {
         Self { proxy_address, user_name, password }
     }
 
-    /// Connects to `target`, which has the form `host:port`, within 30 s. The proxy resolves its
-    /// host name, so the device sends no DNS query for it.
+    /// Connects to `target`, which has the form `host:port`, under the idle timeout of a dial. The
+    /// proxy resolves its host name, so the device sends no DNS query for it.
     pub async fn connect(&self, target: &str) -> Result<TcpStream, Socks5Error> {
+        self.open_tunnel(target, &DialProgress::default()).await
+    }
+
+    /// Like [`Self::connect`], and reports each stage to `progress`.
+    pub(super) async fn open_tunnel(
+        &self,
+        target: &str,
+        progress: &DialProgress,
+    ) -> Result<TcpStream, Socks5Error> {
         let Self { proxy_address, user_name, password } = self;
         let blame_proxy =
             |cause: &dyn Display| Socks5Error::Proxy(format!("{proxy_address}: {cause}"));
-        let mut socket = timeout(GREETING_TIMEOUT, connect_tcp(proxy_address))
-            .await
-            .map_err(|_| blame_proxy(&format_args!("no connection within {GREETING_TIMEOUT:?}")))?
+        let mut socket = (progress.run_stage(Stage::Tcp, connect_tcp(proxy_address)).await)
+            .map_err(|timeout| blame_proxy(&timeout))?
             .map_err(|error| blame_proxy(&error))?;
-        let has_answered = AtomicBool::new(false);
         let stream = InspectReader::new(&mut socket, |bytes| {
-            has_answered.fetch_or(!bytes.is_empty(), Relaxed);
+            if !bytes.is_empty() {
+                progress.advance_to(Stage::Tunnel);
+            }
         });
         let handshake =
             Socks5Stream::connect_with_password_and_socket(stream, target, user_name, password);
-        let wait_for_timeout = async {
-            sleep(GREETING_TIMEOUT).await;
-            if has_answered.load(Relaxed) {
-                sleep(CONNECT_TIMEOUT - GREETING_TIMEOUT).await;
-            }
-        };
-        let result = tokio::select! {
-            biased;
-            result = handshake => result.map(drop).map_err(Some),
-            () = wait_for_timeout => Err(None),
-        };
-        result.map(|()| socket).map_err(|error| match error {
-            Some(error @ SocksError::InvalidTargetAddress(_)) => {
-                Socks5Error::Target(error.to_string())
-            }
+        let result = progress.run_stage(Stage::ProxyGreeting, handshake).await.map(Result::err);
+        let has_answered = progress.get_stage() == Stage::Tunnel;
+        let error = match result {
+            Ok(None) => return Ok(socket),
+            Ok(Some(error)) => error,
+            Err(timeout) if has_answered => return Err(Socks5Error::Target(timeout.to_string())),
             // A server of a text protocol may wait for the end of a line.
-            None if !has_answered.load(Relaxed) => blame_proxy(&format_args!(
-                "no answer within {GREETING_TIMEOUT:?}; it is hung, or is not a SOCKS5 proxy"
-            )),
-            _ if !has_answered.load(Relaxed) => blame_proxy(&WRONG_PROTOCOL),
-            Some(SocksError::InvalidResponseVersion) => blame_proxy(&WRONG_PROTOCOL),
-            Some(
-                error @ (SocksError::NoAcceptableAuthMethods | SocksError::PasswordAuthFailure(_)),
-            ) => blame_proxy(&error),
+            Err(timeout) => {
+                let cause = format!("{timeout}; it is hung, or is not a SOCKS5 proxy");
+                return Err(blame_proxy(&cause));
+            }
+        };
+        Err(match error {
+            SocksError::InvalidTargetAddress(_) => Socks5Error::Target(error.to_string()),
+            _ if !has_answered => blame_proxy(&WRONG_PROTOCOL),
+            SocksError::InvalidResponseVersion => blame_proxy(&WRONG_PROTOCOL),
+            SocksError::NoAcceptableAuthMethods | SocksError::PasswordAuthFailure(_) => {
+                blame_proxy(&error)
+            }
             // The library reports every reply code that RFC 1928 lacks in this way.
-            Some(SocksError::UnknownAuthMethod) => Socks5Error::Target(
+            SocksError::UnknownAuthMethod => Socks5Error::Target(
                 "it gave an extended error code, as Tor does for an unreachable onion service"
                     .into(),
             ),
             // Some proxies close the connection, without a reply, if they cannot reach the target.
-            Some(SocksError::Io(_)) => Socks5Error::Target("it closed the connection".into()),
-            Some(error) => Socks5Error::Target(error.to_string()),
-            None => Socks5Error::Target(format!("no connection within {CONNECT_TIMEOUT:?}")),
+            SocksError::Io(_) => Socks5Error::Target("it closed the connection".into()),
+            error => Socks5Error::Target(error.to_string()),
         })
     }
 }
@@ -143,7 +137,7 @@ mod tests {
         };
         let (result, _socket) = tokio::join!(dialer.connect("relay.example:443"), read_greeting);
         let Err(Socks5Error::Proxy(cause)) = result else { panic!("{result:?}") };
-        assert!(cause.contains("no answer within 10s"), "{cause}");
+        assert!(cause.contains("no answer within 12s"), "{cause}");
     }
 
     #[tokio::test]

@@ -125,9 +125,8 @@ async fn expect_fetch_error_within(limit: Duration, cluster: &Cluster, transport
     result.expect("the dials of the paused relays extend the timeout").unwrap_err();
 }
 
-/// journal/bug-dial-1.md. One fetch in five dials the running relay last, after 6 s.
+/// journal/bug-dial-1.md. One fetch in five dials the running relay last, after 4.4 s.
 #[tokio::test]
-#[should_panic(expected = "the dials of the paused relays extend the timeout")]
 async fn four_paused_relays_do_not_extend_the_timeout_of_a_fetch() {
     let mut cluster = Cluster::prepare(5);
     (0..5).for_each(|index| cluster.start_relay(index));
@@ -141,7 +140,6 @@ async fn four_paused_relays_do_not_extend_the_timeout_of_a_fetch() {
 
 /// journal/bug-dial-1.md. The second dial starts after 2 s.
 #[tokio::test]
-#[should_panic(expected = "the dials of the paused relays extend the timeout")]
 async fn paused_relay_behind_a_proxy_does_not_extend_the_timeout_of_a_fetch() {
     let (mut cluster, mut proxy) = (Cluster::prepare(2), Node::reserve_port());
     cluster.start_relay(0);

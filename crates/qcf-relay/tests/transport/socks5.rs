@@ -204,7 +204,6 @@ async fn dial_that_the_proxy_closes_beside_a_stalled_one_is_repeated() {
 
 /// journal/bug-retool-1.md
 #[tokio::test]
-#[should_panic(expected = "the ungreeted dial is not repeated")]
 async fn ungreeted_dial_that_outlasts_a_stalled_one_is_repeated() {
     let cluster = Cluster::start(1);
     let (mut proxy, (sender, _reports)) = (Node::reserve_port(), mpsc::unbounded_channel());
@@ -221,10 +220,8 @@ async fn ungreeted_dial_that_outlasts_a_stalled_one_is_repeated() {
     });
     let transport =
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
-    if let Err(error) = transport.connect(&cluster.create_context()).await {
-        assert!(matches!(error.kind, ErrorKind::ProxyUnavailable(_)), "{error}");
-        panic!("the ungreeted dial is not repeated: {error}");
-    }
+    let result = transport.connect(&cluster.create_context()).await;
+    result.expect("the ungreeted dial is not repeated");
 }
 
 /// The repeats must end, and must not blame a proxy that was only busy.

@@ -202,7 +202,6 @@ async fn email_is_uploaded_on_two_circuits_at_most() {
 
 /// The repeats of younger calls would otherwise upload on a third circuit: journal/bug-upload-3.md.
 #[tokio::test]
-#[should_panic(expected = "a stalled attempt still uploads")]
 async fn last_attempt_of_an_upload_is_cancelled_if_it_stalls_beside_another() {
     assert_eq!(
         list_uploads_after_stalls(true).await,
