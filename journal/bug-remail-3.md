@@ -22,11 +22,18 @@ The cases of [pacer-2](bug-pacer-2.md), [pacer-3](bug-pacer-3.md) and [handover-
 
 **Cost.** An honest server that has refused a false email gets the true one later: by one or two round trips, and the uploads that queue meanwhile.
 
-**Still open.**
+**Second fix.** One server that refused every copy still cancelled another's upload nine times. A server's choice now ignores a refusal by one that had already refused more emails than it has,
+so that is once. And each server's first refusal moves the registration's deadline, as a token does, so 13 false refusals of a large proof no longer time it out. The table above was not measured again.
 
-- Each refusal still cancels the other uploads, and causes a download. With 40 servers, 13 of which refuse, a large proof at 32 kbit/s may still time out (not run).
-- By reading, the order is as before once every server has refused some email.
-- With identical copies that reach the intakes before the first poll, each refusal cost about three downloads, not one.
+| Option | Why not |
+|---|---|
+| Count only each server's first refusal | Once every server has refused one false email, each further one costs 14 uploads. With the chosen rule it costs one. |
+| No download after a refusal | The email may be false, and would then cost 14 uploads before the next is collected |
+| [Keep the email off the phone](proof-email-path.md) | It weakens two promises |
 
-**Tests.** `servers_that_refuse_every_copy_get_one_upload_each_before_the_first_token` in `qcf-server` was seen to fail without the fix, with no token in 30 minutes.
-`server_that_refuses_every_copy_cancels_another_servers_upload_once_at_most` in `qcf-client` is expected to fail, and shows the cancellations.
+**What remains.** A false refusal still costs its own upload and one download. The client cannot tell it from the true refusal of a false email, since only the servers can look up the DKIM key.
+With identical copies that reach the intakes before the first poll, each refusal cost about three downloads.
+
+**Tests.** Each was seen failing without its fix: `servers_that_refuse_every_copy_get_one_upload_each_before_the_first_token` and `false_refusals_of_slow_uploads_cost_only_time` in `qcf-server`,
+and `server_that_refuses_every_copy_cancels_another_servers_upload_once_at_most` in `qcf-client`.
+A first version of the deadline's test mostly passed without the fix, because its mock link carried any number of uploads at once.

@@ -22,8 +22,9 @@ pub(super) struct Candidate {
     /// The servers that have answered it with a token.
     pub acceptance_count: usize,
     pub refusals: BTreeMap<ServerIndex, ProofError>,
-    /// The servers that have refused it, also if they are shown it again after a DNS failure.
-    refusing_servers: BTreeSet<ServerIndex>,
+    /// The servers that have refused it, also if they are shown it again after a DNS failure. Each
+    /// has the number of emails that it had refused before.
+    refusing_servers: BTreeMap<ServerIndex, usize>,
     /// The intake servers that have handed it over in this session. 0 for a stored email.
     pub copy_count: usize,
 }
@@ -34,14 +35,26 @@ impl Emails {
     }
 
     /// Returns the best email that the server at `index` has not refused.
+    ///
+    /// A change of it cancels that server's upload. So it ignores a refusal by a server that had already
+    /// refused more emails than it has, or else one faulty server could cancel the upload of every copy.
     pub fn select_candidate(&self, index: ServerIndex) -> Option<&Candidate> {
         let untried = self.list_viable().filter(|it| !it.refusals.contains_key(&index));
-        untried.min_by_key(|it| (it.count_excess_refusals(), it.bytes.len()))
+        let own_count = self.count_refusals_from(index);
+        untried.min_by_key(|it| {
+            let refusals = it.refusing_servers.values().filter(|&&count| count <= own_count);
+            (refusals.count().saturating_sub(it.acceptance_count), it.bytes.len())
+        })
     }
 
-    /// Returns whether the server at `index` has refused any email.
-    pub fn has_refusal_from(&self, index: ServerIndex) -> bool {
-        self.candidates.iter().any(|it| it.refusing_servers.contains(&index))
+    /// Returns the number of emails that the server at `index` has refused.
+    pub fn count_refusals_from(&self, index: ServerIndex) -> usize {
+        self.candidates.iter().filter(|it| it.refusing_servers.contains_key(&index)).count()
+    }
+
+    /// Returns the number of servers that have refused any email.
+    pub fn count_refusing_servers(&self) -> usize {
+        BTreeSet::from_iter(self.candidates.iter().flat_map(|it| it.refusing_servers.keys())).len()
     }
 
     /// Returns the emails that a quorum may still accept.
@@ -75,8 +88,9 @@ impl Emails {
 
     /// Records a refusal after which the server at `index` may be shown `email` again.
     pub fn record_retryable_refusal(&mut self, email: &Arc<[u8]>, index: ServerIndex) {
+        let earlier_count = self.count_refusals_from(index);
         if let Some(candidate) = self.find_candidate(email) {
-            candidate.refusing_servers.insert(index);
+            candidate.refusing_servers.entry(index).or_insert(earlier_count);
         }
     }
 
@@ -88,9 +102,9 @@ impl Emails {
         reason: ProofError,
     ) -> bool {
         let fault_limit = self.fault_limit;
+        self.record_retryable_refusal(email, index);
         self.find_candidate(email).is_some_and(|candidate| {
             candidate.refusals.insert(index, reason);
-            candidate.refusing_servers.insert(index);
             candidate.refusals.values().filter(|it| !it.is_temporary()).count() > fault_limit
         })
     }
@@ -106,7 +120,7 @@ impl Candidate {
             bytes: bytes.into(),
             acceptance_count: 0,
             refusals: BTreeMap::new(),
-            refusing_servers: BTreeSet::new(),
+            refusing_servers: BTreeMap::new(),
             copy_count: 0,
         }
     }
@@ -147,9 +161,28 @@ mod tests {
         assert_eq!(emails.list_plausible().count(), 1);
     }
 
+    /// The 13 false emails are smaller than the true one.
+    #[test]
+    fn false_email_costs_one_upload_after_every_server_has_refused_one() {
+        let mut emails = Emails::new(&Vec::from_iter((1..=14).map(|size| vec![0; size])), 13);
+        let smallest = emails.candidates[0].bytes.clone();
+        for index in 13..40 {
+            emails.record_refusal(&smallest, index, ProofError::InvalidSignature);
+        }
+        let mut upload_count = 0;
+        for index in (13..40).cycle() {
+            let email = emails.select_candidate(index).unwrap().bytes.clone();
+            if email.len() == 14 {
+                break;
+            }
+            emails.record_refusal(&email, index, ProofError::InvalidSignature);
+            upload_count += 1;
+        }
+        assert_eq!(upload_count, 12);
+    }
+
     /// A change of a server's candidate cancels its upload. See `journal/bug-remail-3.md`.
     #[test]
-    #[should_panic(expected = "one refusing server cancelled")]
     fn server_that_refuses_every_copy_cancels_another_servers_upload_once_at_most() {
         let copies = Vec::from_iter((0..9).map(|index| vec![index]));
         let mut emails = Emails::new(&copies, 4);

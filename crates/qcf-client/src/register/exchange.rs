@@ -1,6 +1,6 @@
 //! The calls to one server: its challenge, its token and its shares.
 
-use std::{future::pending, sync::Arc};
+use std::{future::pending, pin::pin, sync::Arc};
 
 use qcf_crypto::multisig;
 use qcf_protocol::{
@@ -27,6 +27,8 @@ const RESEND_DELAY: RoundTrips = RoundTrips(10);
 pub(super) const RETRY_BACKOFF: [RoundTrips; 2] = [RoundTrips(2), RoundTrips(50)];
 /// A call gives up its permits after this long without link time, so a silent server holds up no other.
 const PERMIT_TIMEOUT: RoundTrips = RoundTrips(5);
+/// Each timeout of a server doubles the next one this often, to 96 s. A repeat is no faster at a slow server.
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
 /// How often a server is shown an email again after its DNS lookup has failed.
 const MAX_DNS_RETRY_COUNT: usize = 4;
 
@@ -78,7 +80,8 @@ impl Session<'_> {
         };
         let request = Request::Registration(Box::new(request));
         let operation = self.operation;
-        let (call, get_timeout) = (operation.call(index, &request), || operation.get_timeout() / 2);
+        let mut call = pin!(operation.call(index, &request));
+        let get_timeout = || operation.get_timeout() / 2;
         let release_permits = async {
             let get_delay = || operation.get_delay(PERMIT_TIMEOUT);
             let stopwatch = operation.start_stopwatch();
@@ -87,11 +90,19 @@ impl Session<'_> {
             let _permits = (is_poll && self.was_link_busy(stopwatch)).then_some(permits);
             pending().await
         };
-        let result = tokio::select! {
+        let mut result = tokio::select! {
             biased;
-            result = self.run_with_timeout(start, is_poll, get_timeout, call) => result,
+            result = self.run_with_timeout(start, is_poll, get_timeout, &mut call) => result,
             result = release_permits => result,
         };
+        if result.is_none() {
+            // The rest of a doubled timeout passes without the permits.
+            let timeout_count = self.state.borrow().servers[usize::from(index)].timeout_count;
+            let factor = (1 << timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT)) - 1;
+            let get_rest = || factor * get_timeout();
+            result = operation.run_with_timeout(operation.start_stopwatch(), get_rest, call).await;
+            self.edit_server(index, |server| server.timeout_count += u32::from(result.is_none()));
+        }
         match result? {
             Ok(Response::Registration(RegistrationResponse::Refused(Refusal::OutdatedEpoch))) => {
                 self.later_epoch_servers.send_if_modified(|servers| servers.insert(index));

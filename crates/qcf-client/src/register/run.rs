@@ -110,7 +110,8 @@ async fn run_attempt(
         (_, false, _) => Challenges::All,
     };
 
-    let state = watch::Sender::new(State::new(attempt.clone(), fresh, uses_email));
+    let state = State::new(attempt.clone(), fresh, operation.start_stopwatch(), uses_email);
+    let state = watch::Sender::new(state);
     let read_proof = async {
         match batches {
             Some(batches) => receive_codes(batches, &state).await,
@@ -222,7 +223,7 @@ async fn run_sessions(
             return Ok(registered);
         }
         let fresh = operation.get_fresh_checkpoint().await?;
-        state.send_modify(|state| state.fresh = fresh);
+        state.send_modify(|state| state.record_checkpoint(fresh, operation.start_stopwatch()));
         // A new roster may have servers that have mailed no code.
         if !state.borrow().uses_email {
             challenges = Challenges::IfMissing;
@@ -239,12 +240,15 @@ async fn supervise(
 ) -> Result<Infallible, RegisterError> {
     let (stopwatch, mut changes, mut reported) =
         (operation.start_stopwatch(), state.subscribe(), None);
-    // The deadline moves with each token or share, since a large email takes long on a slow link.
+    // The deadline moves with each token, share and first refusal of a server, since a large email takes
+    // long on a slow link.
     let (mut progress_time, mut max_answer_count) = (Instant::now(), 0);
     let max_duration = options.proof_timeout.saturating_add(MAX_CALL_DURATION);
     loop {
         let progress = changes.borrow_and_update().get_progress();
-        let answer_count = progress.token_count + progress.valid_share_count;
+        let answer_count = progress.token_count
+            + progress.valid_share_count
+            + state.borrow().emails.count_refusing_servers();
         if answer_count > max_answer_count {
             (progress_time, max_answer_count) = (Instant::now(), answer_count);
         } else if progress_time.elapsed() > max_duration {

@@ -197,7 +197,9 @@ impl<'a> Session<'a> {
             };
             self.later_epoch_servers.send_modify(BTreeSet::clear);
             let epoch = fresh.get_network().get_config().epoch;
-            self.state.send_modify(|state| state.fresh = fresh);
+            self.state.send_modify(|state| {
+                state.record_checkpoint(fresh, self.operation.start_stopwatch())
+            });
             if epoch != self.network.get_config().epoch || has_expired_notice(&self.state.borrow())
             {
                 return Ok(());

@@ -30,6 +30,8 @@ pub(super) struct State {
     pub is_finished: bool,
     /// At most a few seconds old.
     pub fresh: FreshCheckpoint,
+    /// Runs from the arrival of `fresh`, which shows that the network had a quorum.
+    pub fresh_stopwatch: Stopwatch,
     pub servers: Vec<Server>,
     pub uses_email: bool,
     pub is_source_exhausted: bool,
@@ -60,6 +62,8 @@ pub(super) struct Server {
     pub intake_refusal: Option<ProofError>,
     /// The attempts of the current call that have failed.
     pub failed_attempt_count: usize,
+    /// The attempts of all calls that have timed out. It is then slow or withholds, and is not unreachable.
+    pub timeout_count: u32,
     /// The indexes that it has had since the claim's time, one of which its mail names.
     code_indexes: BTreeSet<ServerIndex>,
     /// The codes that it has refused, and that another server may accept.
@@ -101,19 +105,29 @@ pub(super) async fn wait_until(state: &watch::Sender<State>, condition: impl Fn(
 }
 
 impl State {
-    pub fn new(attempt: Attempt, fresh: FreshCheckpoint, uses_email: bool) -> Self {
+    pub fn new(
+        attempt: Attempt,
+        fresh: FreshCheckpoint,
+        fresh_stopwatch: Stopwatch,
+        uses_email: bool,
+    ) -> Self {
         Self {
             attempt,
             is_unsaved: false,
             is_finished: false,
             servers: vec![Server::default(); fresh.get_network().get_config().roster.members.len()],
             fresh,
+            fresh_stopwatch,
             uses_email,
             is_source_exhausted: false,
             foreign_codes: BTreeSet::new(),
             valid_share_count: 0,
             emails: Emails::default(),
         }
+    }
+
+    pub fn record_checkpoint(&mut self, fresh: FreshCheckpoint, stopwatch: Stopwatch) {
+        (self.fresh, self.fresh_stopwatch) = (fresh, stopwatch);
     }
 
     /// Returns the attempt for a change that must be saved.

@@ -12,6 +12,9 @@ use crate::core::{Operation, RoundTrips, Stopwatch};
 
 /// A registration that lacks codes still waits this long for a server to accept its challenge.
 const GRACE_PERIOD: RoundTrips = RoundTrips(20);
+/// While fresh checkpoints arrive there is no outage, so one of f + 1 silent servers is honest and slow. A
+/// server then fails only after this many timeouts.
+const SLOW_SERVER_TIMEOUT_FACTOR: u32 = 10;
 /// Retries can keep a slow link busy, so after this many failures link time no longer excuses a server.
 const MAX_EXCUSED_ATTEMPT_COUNT: usize = 3;
 
@@ -28,7 +31,7 @@ impl State {
         let has_failed = |server: &Server| {
             server.is_rejected
                 || matches!(server.status, Status::Refused(_))
-                || server.is_unanswered_for(operation, operation.get_timeout())
+                || matches!(server.status, Status::Calling(stopwatch) if self.is_timed_out(operation, server, stopwatch))
         };
         if self.list_servers(|_, server| has_failed(server)).len() > fault_limit {
             return Err(self.describe_lost_quorum(operation));
@@ -46,9 +49,15 @@ impl State {
             || has_intake_status(IntakeStatus::AwaitingEmail);
         let has_received_email =
             has_intake_status(IntakeStatus::Received) || has_intake_status(IntakeStatus::Omitted);
+        let is_slow_intake = |server: &Server| {
+            server.intake_status == IntakeStatus::Silent
+                && server.timeout_count > 0
+                && !self.is_timed_out(operation, server, stopwatch)
+        };
         if self.uses_email
             && !may_receive_email
             && !has_received_email
+            && !self.servers.iter().any(is_slow_intake)
             && operation.has_expired(stopwatch, operation.get_timeout())
         {
             return Err(find_link_failure(operation).unwrap_or(RegisterError::NoIntake));
@@ -57,8 +66,18 @@ impl State {
             || (stopwatch.get_elapsed_time() > proof_timeout && !is_polling)
             // A liar's email says nothing about that of an honest intake which is briefly unreachable.
             || (has_received_email && !may_receive_email && !has_intake_status(IntakeStatus::Silent));
+        let lacks_proof = |index, server: &Server| {
+            server.status == Status::AwaitingProof && !self.has_proof(index)
+        };
+        // The user can replace an unreachable server by supplying another's proof, and need not wait for it.
+        let has_replacement = !self.list_servers(lacks_proof).is_empty();
+        let is_replaceable = |server: &Server| {
+            has_replacement
+                && server.timeout_count == 0
+                && server.is_unanswered_for(operation, operation.get_timeout())
+        };
         let blocked_servers = self.list_servers(|index, server| {
-            has_failed(server) || (server.status == Status::AwaitingProof && !self.has_proof(index))
+            has_failed(server) || is_replaceable(server) || lacks_proof(index, server)
         });
         if !is_proof_final
             || blocked_servers.len() <= fault_limit
@@ -71,6 +90,14 @@ impl State {
             (true, None) => RegisterError::EmailMissing,
             (false, _) => RegisterError::CodesMissing(self.get_progress()),
         })
+    }
+
+    /// Returns whether `server`, which has not answered since the start of `stopwatch`, counts as failed.
+    fn is_timed_out(&self, operation: &Operation, server: &Server, stopwatch: Stopwatch) -> bool {
+        let timeout = operation.get_timeout();
+        let is_outage = server.has_expired(operation, self.fresh_stopwatch, timeout);
+        let factor = if is_outage { 1 } else { SLOW_SERVER_TIMEOUT_FACTOR };
+        server.has_expired(operation, stopwatch, factor * timeout)
     }
 
     /// Returns whether a quorum has answered, and the others have had time to.
@@ -119,7 +146,10 @@ fn find_link_failure(operation: &Operation) -> Option<RegisterError> {
 
 impl Server {
     fn is_unanswered_for(&self, operation: &Operation, duration: Duration) -> bool {
-        let Status::Calling(stopwatch) = self.status else { return false };
+        matches!(self.status, Status::Calling(it) if self.has_expired(operation, it, duration))
+    }
+
+    fn has_expired(&self, operation: &Operation, stopwatch: Stopwatch, duration: Duration) -> bool {
         operation.has_expired(stopwatch, duration)
             || (self.failed_attempt_count > MAX_EXCUSED_ATTEMPT_COUNT
                 && stopwatch.get_elapsed_time() >= duration)

@@ -95,7 +95,7 @@ impl Session<'_> {
 
     /// Sleeps for `REFUSAL_QUEUE_DELAY` if the server at `index` has refused an email.
     async fn delay_refusing_server(&self, index: ServerIndex) {
-        let has_refused = self.state.borrow().emails.has_refusal_from(index);
+        let has_refused = self.state.borrow().emails.count_refusals_from(index) > 0;
         if has_refused {
             sleep(self.operation.get_delay(REFUSAL_QUEUE_DELAY)).await;
         }

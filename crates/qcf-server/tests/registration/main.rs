@@ -9,3 +9,4 @@ mod notice;
 mod polls;
 mod slices;
 mod slow_link;
+mod slow_server;
