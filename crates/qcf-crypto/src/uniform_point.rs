@@ -92,9 +92,100 @@ impl UniformPoint {
     }
 }
 
-/// The library's multiplication uses an endomorphism, and so is wrong outside G1.
 fn clear_cofactor(point: &G1Affine) -> G1Projective {
+    multiply_on_curve(point, EFFECTIVE_COFACTOR)
+}
+
+/// The library's multiplication uses an endomorphism, and so is wrong outside G1.
+fn multiply_on_curve(point: &G1Affine, multiplier: u64) -> G1Projective {
     (0..u64::BITS).rev().fold(G1Projective::identity(), |sum, bit| {
-        if EFFECTIVE_COFACTOR >> bit & 1 == 1 { sum.double() + point } else { sum.double() }
+        if multiplier >> bit & 1 == 1 { sum.double() + point } else { sum.double() }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::ibe::Ephemeral;
+
+    const SAMPLE_COUNT: usize = 600;
+
+    /// Returns the sign, the multiple of p, the offset up to 4, and whether the curve point has a
+    /// component of order 3. That is what an observer can compute from an encoding.
+    fn compute_features(encoding: &UniformPoint) -> [usize; 4] {
+        let (mut value, point) = (encoding.0, encoding.find_curve_point());
+        value[0] &= !SIGN_BIT;
+        let (multiple, start) = U384::from_be_slice(&value).div_rem_vartime(&MODULUS);
+        let mut x = point.to_compressed();
+        x[0] &= !FLAG_MASK;
+        let offset = U384::from_be_slice(&x).sub_mod(&start, &MODULUS);
+        // The effective cofactor is 3 times a multiple of every other prime factor of the cofactor.
+        let product = multiply_on_curve(&point, EFFECTIVE_COFACTOR / 3);
+        let has_order_3 = !bool::from(G1Affine::from(product).is_torsion_free());
+        let get_low_byte = |value: U384| usize::from(value.to_le_bytes()[0]);
+        let sign = usize::from(encoding.0[0] >> 7);
+        [sign, get_low_byte(multiple), get_low_byte(offset).min(4), has_order_3.into()]
+    }
+
+    /// Returns, for each feature, whether its distributions differ at a significance of 0.001.
+    fn compare_with_random_bytes(encodings: impl Iterator<Item = UniformPoint>) -> [bool; 4] {
+        let mut rng = StdRng::seed_from_u64(2);
+        let mut counts = [[[0.0_f64; 2]; 5]; 4];
+        for encoding in encodings {
+            for (sample, encoding) in [encoding, UniformPoint(rng.random())].iter().enumerate() {
+                for (feature, value) in compute_features(encoding).into_iter().enumerate() {
+                    counts[feature][value][sample] += 1.0;
+                }
+            }
+        }
+        counts.map(|bins| {
+            let terms =
+                bins.map(|[first, second]| (first - second).powi(2) / (first + second).max(1.0));
+            terms.iter().sum::<f64>() > 18.5
+        })
+    }
+
+    fn draw_points() -> impl Iterator<Item = G1Bytes> {
+        let mut rng = StdRng::seed_from_u64(1);
+        (0..SAMPLE_COUNT).map(move |_| Ephemeral::generate(&mut rng).get_point())
+    }
+
+    #[test]
+    fn encodings_decode_to_their_point_and_look_like_random_bytes() {
+        let mut rng = StdRng::seed_from_u64(3);
+        let encodings = draw_points().map(|point| {
+            let encoding = UniformPoint::encode(&point, &mut rng).unwrap();
+            assert_eq!(encoding.decode(), point);
+            encoding
+        });
+        assert_eq!(compare_with_random_bytes(encodings), [false; 4]);
+    }
+
+    #[test]
+    fn bare_x_coordinates_differ_from_random_bytes_in_every_feature() {
+        let encodings = draw_points().map(|G1Bytes(mut x)| {
+            x[0] &= !FLAG_MASK;
+            UniformPoint(x)
+        });
+        assert_eq!(compare_with_random_bytes(encodings), [true; 4]);
+    }
+
+    #[test]
+    fn sign_bit_negates_the_point() {
+        let mut encoding = UniformPoint([1; 48]);
+        let point = encoding.decode().decode().unwrap();
+        encoding.0[0] |= SIGN_BIT;
+        assert_eq!(encoding.decode().decode(), Ok(-point));
+    }
+
+    #[test]
+    fn point_that_the_cofactor_cancels_decodes_to_the_generator() {
+        let point = UniformPoint([1; 48]).find_curve_point();
+        let inverse = Scalar::from(EFFECTIVE_COFACTOR).invert().unwrap();
+        let torsion_point = G1Affine::from(point - clear_cofactor(&point) * inverse);
+        let encoding = UniformPoint::create_candidate(&torsion_point, 0, 0).unwrap();
+        assert_eq!(encoding.decode().0, G1Projective::generator().to_compressed());
+    }
 }

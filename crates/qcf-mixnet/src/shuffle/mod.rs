@@ -2,6 +2,8 @@
 //! and the verifier share: the proof's layout, the transcript and the generators.
 
 mod prover;
+#[cfg(test)]
+mod tests;
 mod verifier;
 
 use std::sync::{Arc, OnceLock};

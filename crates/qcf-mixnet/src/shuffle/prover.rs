@@ -35,7 +35,7 @@ pub struct ShuffleSecret {
     /// By output index.
     randomizers: Zeroizing<Vec<Scalar>>,
     /// For each output row, the encryption of the identity with its randomizer.
-    masks: Zeroizing<Vec<Point>>,
+    pub(super) masks: Zeroizing<Vec<Point>>,
     /// By input index, as are the commitments.
     openings: Zeroizing<Vec<Scalar>>,
     commitments: Vec<Element>,
@@ -62,7 +62,7 @@ impl ShuffleSecret {
         Ok(Self::from_permutation(key, permutation, rng))
     }
 
-    fn from_permutation(
+    pub(super) fn from_permutation(
         key: &DecodedKey,
         permutation: Zeroizing<Vec<usize>>,
         rng: &mut impl CryptoRng,

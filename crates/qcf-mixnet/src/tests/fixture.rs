@@ -5,7 +5,10 @@ use std::num::NonZeroU32;
 use qcf_crypto::{Digest, ibe::Ephemeral};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::*;
+use crate::{
+    group::{Point, Scalar, decode_point},
+    *,
+};
 
 pub(crate) const LOG_COUNT: NonZeroU32 = NonZeroU32::new(2049).unwrap();
 pub(crate) const BATCH: BatchContext =
@@ -164,4 +167,27 @@ impl Servers {
 pub(crate) fn decode_slice(output: &RowList, index: u32) -> Slice {
     let context = SliceContext { batch: BATCH, output_digest: output.get_digest(), index };
     Slice::decode(&context, output).unwrap()
+}
+
+/// Adds `multiple * G` to an encoded point.
+pub(crate) fn shift_point(bytes: &mut [u8; 32], multiple: i8) {
+    let shift = Point::mul_base(&Scalar::from(multiple.unsigned_abs()));
+    *bytes =
+        (decode_point(bytes).unwrap() + if multiple < 0 { -shift } else { shift }).compress().0;
+}
+
+/// Returns `row_count` cover rows as a hop's output.
+pub(crate) fn create_row_list(row_count: u32) -> RowList {
+    RowList::encode(&DecodedRows::create_first_input(&BATCH, &[], row_count).unwrap().points)
+        .unwrap()
+}
+
+/// Returns a batch context that differs from [`BATCH`] in one field, for each field.
+pub(crate) fn list_other_batches() -> [BatchContext; 4] {
+    [
+        BatchContext { network_id: Digest([8; 32]), ..BATCH },
+        BatchContext { key_number: BATCH.key_number + 1, ..BATCH },
+        BatchContext { slot: BATCH.slot + 1, ..BATCH },
+        BatchContext { index: BATCH.index + 1, ..BATCH },
+    ]
 }
