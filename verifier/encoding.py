@@ -29,6 +29,10 @@ def encode_list(elements: Iterable[bytes]) -> bytes:
     return encode_integer(len(encoded), 4) + b"".join(encoded)
 
 
+def encode_set(strings: Iterable[str]) -> bytes:
+    return encode_list(map(encode_string, sorted(set(strings))))
+
+
 def hash_labeled(label: str, *values: bytes) -> bytes:
     return hashlib.sha256(encode_string(label) + b"".join(values)).digest()
 
@@ -44,6 +48,9 @@ class Reader:
         require(self.offset + size <= len(self.data), "the input is truncated")
         self.offset += size
         return self.data[self.offset - size : self.offset]
+
+    def get_bytes_since(self, offset: int) -> bytes:
+        return self.data[offset : self.offset]
 
     def read_integer(self, size: int) -> int:
         return int.from_bytes(self.read_bytes(size), "little")

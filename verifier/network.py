@@ -1,14 +1,17 @@
 """The network file, checkpoints, and the chain of configurations."""
 
 import tomllib
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any, Self
 
 from .curve import is_signature_valid
+from .delta import SetDelta, Splice
 from .encoding import (
     Reader,
     encode_integer,
     encode_list,
+    encode_set,
     encode_string,
     hash_labeled,
     require,
@@ -53,6 +56,10 @@ class Layout:
         first_period, mailbox_bits = reader.read_integer(4), reader.read_integer(1)
         return cls(first_period, mailbox_bits, reader.read_list(reader.read_string))
 
+    def encode(self, desks: Iterable[str]) -> bytes:
+        prefix = encode_integer(self.first_period, 4)
+        return prefix + encode_integer(self.mailbox_bits, 1) + encode_set(desks)
+
 
 @dataclass(frozen=True)
 class Config:
@@ -62,6 +69,12 @@ class Config:
     master_public_key: bytes
     signing_keys: list[bytes]
     slot_terms: list[SlotTerms]  # Empty for parameters of version 1.
+    dkim_domains: list[str]
+    # Parts of `encoding`: before the DKIM domains, before the layouts, and after those.
+    settings: bytes
+    intake_addresses: bytes
+    roster: bytes
+    slot_history: bytes
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -92,16 +105,54 @@ class Config:
         else:
             reader.read_bytes(4 * (len(VERSION_1_FIELDS) - 1))
         reader.read_integer(4)  # challenge_difficulty
-        reader.read_list(reader.read_string)  # dkim_domains
-        reader.read_list(reader.read_string)  # intake_addresses
+        settings = reader.get_bytes_since(start + 8)
+        domains = reader.read_list(reader.read_string)
+        offset = reader.offset
+        reader.read_list(reader.read_string)
+        addresses = reader.get_bytes_since(offset)
         layouts = reader.read_list(lambda: Layout.read(reader))
+        offset = reader.offset
         reader.read_integer(4)  # roster version
         polynomial = reader.read_list(lambda: reader.read_bytes(48))
         keys = reader.read_list(read_signing_key)
         require(all([layouts, polynomial, keys]), "a configuration has an empty list")
+        roster, offset = reader.get_bytes_since(offset), reader.offset
         terms = read_slot_history(reader, *slots) if slots else []
-        encoding = reader.data[start : reader.offset]
-        return cls(encoding, epoch, layouts, polynomial[0], keys, terms)
+        parts = settings, addresses, roster, reader.get_bytes_since(offset)
+        encoding = reader.get_bytes_since(start)
+        return cls(
+            encoding, epoch, layouts, polynomial[0], keys, terms, domains, *parts
+        )
+
+    def read_delta(self, reader: Reader, epoch: int) -> Self:
+        """Returns the configuration of `epoch` that a delta makes of this one."""
+        old_parts = [self.encode_parameters(), self.roster, self.slot_history]
+        parameters, roster, history = [Splice.read(reader).apply(p) for p in old_parts]
+        prefix, suffix = encode_integer(epoch, 8), roster + history
+        bare = self.read(Reader(prefix + parameters + suffix))
+        require(
+            [bare.encode_parameters(), bare.roster, bare.slot_history]
+            == [parameters, roster, history],
+            "a splice gives no part of a configuration",
+        )
+        domains = SetDelta.read(reader).apply(self.dkim_domains)
+        deltas = reader.read_list(lambda: SetDelta.read(reader))
+        require(len(deltas) == len(bare.layouts) <= 4, "a delta has other layouts")
+        desks = [
+            delta.apply(self.get_layout(layout.first_period).desks)
+            for layout, delta in zip(bare.layouts, deltas, strict=True)
+        ]
+        return self.read(
+            Reader(prefix + bare.encode_parameters(domains, desks) + suffix)
+        )
+
+    def encode_parameters(
+        self, domains: Iterable[str] = (), desks: list[set[str]] | None = None
+    ) -> bytes:
+        """Returns the parameters with these sets in place of their own."""
+        layouts = map(Layout.encode, self.layouts, desks or [set()] * len(self.layouts))
+        prefix = self.settings + encode_set(domains) + self.intake_addresses
+        return prefix + encode_list(layouts)
 
     def get_layout(self, period: int) -> Layout:
         started = [layout for layout in self.layouts if layout.first_period <= period]
@@ -139,13 +190,16 @@ class Network:
 
     def __init__(self, network_file: str) -> None:
         file = tomllib.loads(network_file)
-        require(file["version"] in (1, 2), "the network file's version is not 1 or 2")
+        require(
+            file["version"] in (1, 2, 3), "the network file's version is not 1, 2 or 3"
+        )
         genesis = file["genesis"]
         self.max_mailbox_bits: int = genesis["max_mailbox_bits"]
         self.start_ms: int = genesis["schedule"]["start_ms"]
         self.period_ms: int = genesis["schedule"]["period_ms"]
         require(self.period_ms > 0, "period_ms is 0")
-        self.configs = [Config.read(Reader(encode_config(genesis["config"])))]
+        # By epoch. A receipt can add epochs after a gap.
+        self.configs = {0: Config.read(Reader(encode_config(genesis["config"])))}
         self.id = hash_labeled(
             "qcf-v1-genesis",
             encode_integer(self.max_mailbox_bits, 1),
@@ -160,11 +214,29 @@ class Network:
         for transition in file.get("links", []):
             encoding = encode_checkpoint(transition["checkpoint"])
             self.read_transition(Reader(encoding + encode_config(transition["config"])))
+        for text in file.get("chain", {}).get("transitions", []):
+            reader, base = Reader(bytes.fromhex(text)), max(self.configs)
+            epoch = self.read_compact_transition(reader, base)
+            require(epoch == base + 1, "a transition skips an epoch")
+            require(
+                reader.offset == len(reader.data), "a transition has trailing bytes"
+            )
 
     def read_transition(self, reader: Reader) -> int:
         """Verifies a transition and returns its epoch, which it adds or compares with the known one."""
         checkpoint, config = Checkpoint.read(reader), Config.read(reader)
         self.verify_checkpoint(checkpoint)
+        return self.add_config(checkpoint, config)
+
+    def read_compact_transition(self, reader: Reader, base_epoch: int) -> int:
+        """Like `read_transition`, for a delta from `base_epoch`, whose roster must have signed."""
+        checkpoint = Checkpoint.read(reader)
+        require(checkpoint.epoch >= base_epoch, "the transitions are out of order")
+        self.verify_checkpoint(checkpoint, base_epoch)
+        config = self.configs[base_epoch].read_delta(reader, checkpoint.epoch + 1)
+        return self.add_config(checkpoint, config)
+
+    def add_config(self, checkpoint: Checkpoint, config: Config) -> int:
         require(
             checkpoint.config_digest == hash_labeled("qcf-v1-config", config.encoding),
             "a transition's checkpoint does not commit to its configuration",
@@ -178,17 +250,18 @@ class Network:
             all(item.mailbox_bits <= self.max_mailbox_bits for item in config.layouts),
             "a transition exceeds max_mailbox_bits",
         )
-        if config.epoch == len(self.configs):
-            self.configs.append(config)
         require(
-            self.configs[config.epoch] == config,
+            self.configs.setdefault(config.epoch, config) == config,
             f"epoch {config.epoch} has two configurations",
         )
         return config.epoch
 
-    def verify_checkpoint(self, checkpoint: Checkpoint) -> None:
-        epoch, signers = checkpoint.epoch, checkpoint.signers
-        require(epoch < len(self.configs), f"no transition leads to epoch {epoch}")
+    def verify_checkpoint(
+        self, checkpoint: Checkpoint, roster_epoch: int | None = None
+    ) -> None:
+        epoch = checkpoint.epoch if roster_epoch is None else roster_epoch
+        signers = checkpoint.signers
+        require(epoch in self.configs, f"no transition leads to epoch {epoch}")
         keys = self.configs[epoch].signing_keys
         quorum = len(keys) - (len(keys) - 1) // 3
         require(len(signers) >= quorum, f"{len(signers)} signers, expected {quorum}")
@@ -207,7 +280,11 @@ class Network:
         return 6000 * min(max(self.period_ms // 6000, 1), 30)
 
     def get_slot_terms(self, slot: int) -> SlotTerms:
-        known = [terms for config in self.configs for terms in config.slot_terms]
+        known = [
+            terms
+            for _, config in sorted(self.configs.items())
+            for terms in config.slot_terms
+        ]
         return [terms for terms in known if terms.first_slot <= slot][-1]
 
     def get_slot_expiry_s(self, end_ms: int) -> int:
@@ -222,15 +299,11 @@ class Network:
         return range(first, current + 1)
 
     def get_mailbox(self, period: int, address: str) -> int:
-        layout = self.configs[-1].get_layout(period)
+        layout = self.configs[max(self.configs)].get_layout(period)
         if address in layout.desks:
             return 1 << layout.mailbox_bits
         digest = hash_labeled("qcf-v1-mailbox", self.id, encode_string(address))
         return int.from_bytes(digest, "big") >> 256 - layout.mailbox_bits
-
-
-def encode_set(strings: list[str]) -> bytes:
-    return encode_list(map(encode_string, sorted(set(strings))))
 
 
 def encode_member(member: Table) -> bytes:

@@ -43,9 +43,17 @@ class Receipt:
 def verify_receipt(network: Network, receipt_file: bytes) -> Receipt:
     """Returns what `receipt_file` proves. Adds the epochs of its transitions to `network`."""
     reader = Reader(receipt_file)
-    require(reader.read_bytes(12) == b"qcf-receipt\x01", "not a receipt of version 1")
+    magic, version = reader.read_bytes(11), reader.read_integer(1)
+    require(
+        magic == b"qcf-receipt" and version in (1, 2), "not a receipt of version 1 or 2"
+    )
     require(reader.read_bytes(32) == network.id, "the receipt is of another network")
-    epochs = reader.read_list(lambda: network.read_transition(reader))
+    epochs = [0]
+    for _ in range(reader.read_integer(4)):
+        if version == 1:
+            epochs.append(network.read_transition(reader))
+        else:
+            epochs.append(network.read_compact_transition(reader, epochs[-1]))
     checkpoint = Checkpoint.read(reader)
     period, mailbox = reader.read_integer(4), reader.read_integer(4)
     head, head_path = reader.read_bytes(8 + 32 + 8), reader.read_digests()
@@ -55,8 +63,14 @@ def verify_receipt(network: Network, receipt_file: bytes) -> Receipt:
 
     network.verify_checkpoint(checkpoint)
     require(
-        epochs == list(range(1, checkpoint.epoch + 1)),
+        version == 2
+        or epochs == list(range(len(epochs)))
+        and epochs[-1] == checkpoint.epoch,
         f"the receipt needs one transition for each epoch up to {checkpoint.epoch}, in order",
+    )
+    require(
+        version == 1 or epochs[-1] == checkpoint.epoch > 0,
+        f"the receipt's last transition must start epoch {checkpoint.epoch}",
     )
     periods = network.get_retained_periods(checkpoint.time_ms)
     # The roots of the notice archives follow those of the periods.

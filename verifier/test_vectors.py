@@ -183,6 +183,25 @@ class VectorTest(unittest.TestCase):
             with self.assertRaisesRegex(VerificationError, "one transition for each"):
                 verify_receipt(NETWORK, prefix + encode_list(altered) + proof)
 
+    def test_compact_files(self) -> None:
+        text = (DIRECTORY / "compact-network.toml").read_text()
+        receipt_file = (DIRECTORY / "compact-receipt.bin").read_bytes()
+        genesis_text = text[: text.index("[chain]")]
+        latest, founding = Network(text), Network(genesis_text)
+        for network in [latest, founding]:
+            self.assertEqual(verify_receipt(network, receipt_file).checkpoint.epoch, 9)
+        self.assertEqual(list(latest.configs), list(range(10)))
+        self.assertEqual(founding.configs, {e: latest.configs[e] for e in (0, 3, 7, 9)})
+        reader = Reader(receipt_file[12 + 32 + 4 :])
+        Checkpoint.read(reader)
+        delta_offset = 12 + 32 + 4 + reader.offset
+        # The version, the first splice's offset, and a byte of the first new roster.
+        for offset in [11, delta_offset, delta_offset + 400]:
+            altered = bytearray(receipt_file)
+            altered[offset] ^= 1
+            with self.assertRaises(VerificationError):
+                verify_receipt(Network(genesis_text), bytes(altered))
+
     def test_work(self) -> None:
         for case in load_cases("work"):
             challenge = bytes.fromhex(case["challenge"])

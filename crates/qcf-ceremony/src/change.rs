@@ -7,8 +7,8 @@ use std::{
 
 use qcf_crypto::{Digest, ed25519};
 use qcf_protocol::{
-    Change, ChangeError, Descriptor, EpochTransition, Handover, Network, Parameters, Proposal,
-    Roster, ServerIndex, change::APPROVAL_LABEL,
+    Change, ChangeError, Descriptor, Handover, Network, Parameters, Proposal, Roster, ServerIndex,
+    Transition, change::APPROVAL_LABEL,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ pub struct ChangeFile {
     approvals: Vec<Approval>,
     result: Option<CeremonyResult>,
     /// The earlier changes, which let a reader with an old network file work offline.
-    links: Vec<EpochTransition>,
+    links: Vec<Transition>,
 }
 
 /// One operator's signature on a proposal.
@@ -79,7 +79,7 @@ impl ChangeFile {
             parameters,
             descriptors,
         };
-        let transitions = network.list_transitions();
+        let transitions = network.list_transitions().into_iter().map(Transition::from).collect();
         let file =
             Self { proposal, new_servers, approvals: Vec::new(), result: None, links: transitions };
         file.verify_proposal(network)?;
@@ -188,9 +188,7 @@ impl ChangeFile {
             keys.check_network(trusted)?;
         }
         let mut trusted = trusted.clone();
-        keys.load_intact_transitions()?
-            .into_iter()
-            .try_for_each(|transition| trusted.add_transition(transition))?;
+        trusted.restore_transitions(keys.load_intact_transitions()?)?;
         let network = self.verify_proposal(&trusted)?;
         self.require_quorum(&network)?;
         keys.check_no_later_consent(self.proposal.epoch)?;
@@ -329,14 +327,16 @@ impl ChangeFile {
 }
 
 impl Document for ChangeFile {
-    const FORMAT: &'static str = "qcf-change-3";
-    const EARLIER_FORMATS: &'static [&'static str] = &["qcf-change-1", "qcf-change-2"];
+    const FORMAT: &'static str = "qcf-change-4";
+    const EARLIER_FORMATS: &'static [&'static str] =
+        &["qcf-change-1", "qcf-change-2", "qcf-change-3"];
 
     fn get_format(&self) -> &'static str {
         match self.proposal.get_version() {
+            _ if self.links.iter().any(Transition::is_compact) => Self::FORMAT,
             1 => Self::EARLIER_FORMATS[0],
             _ if self.proposal.parameters.is_legacy() => Self::EARLIER_FORMATS[1],
-            _ => Self::FORMAT,
+            _ => Self::EARLIER_FORMATS[2],
         }
     }
 

@@ -17,17 +17,16 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, multisig};
-use qcf_io::files::{DurableFile, is_media_error, list_directory, write_atomically};
-use qcf_protocol::{Config, EpochTransition, Network, Roster};
+use qcf_io::files::{
+    DurableFile, is_media_error, list_directory, restore_network_file, write_atomically,
+};
+use qcf_protocol::{CompactTransition, Config, Network, Roster};
 use zeroize::Zeroizing;
 
 use crate::{
     Error,
     attempt::{Attempt, Terms, parse_roster_version},
-    files::{
-        check_erasable, create_private_directory, create_signing_key, load_network,
-        load_signing_key,
-    },
+    files::{check_erasable, create_private_directory, create_signing_key, load_signing_key},
     plan::Plan,
 };
 
@@ -261,7 +260,7 @@ impl KeyDirectory {
     pub fn load_network(&self) -> Result<Option<Network>, Error> {
         let path = self.path.join(NETWORK_FILE);
         let exists = path.try_exists().map_err(Error::wrap_io(&path))?;
-        match exists.then(|| load_network(&path)).transpose() {
+        match exists.then(|| restore_network_file(&path).map_err(Error::from)).transpose() {
             Err(Error::Io { path, source }) if is_media_error(&source) => {
                 Err(Error::InvalidFile { path, reason: source.to_string() })
             }
@@ -270,12 +269,12 @@ impl KeyDirectory {
     }
 
     /// Returns the transitions of [`Self::load_network`].
-    pub fn load_transitions(&self) -> Result<Vec<EpochTransition>, Error> {
+    pub fn load_transitions(&self) -> Result<Vec<CompactTransition>, Error> {
         Ok(self.load_network()?.map_or_else(Vec::new, |network| network.list_transitions()))
     }
 
     /// Like [`Self::load_transitions`], and returns none if the file is damaged.
-    pub fn load_intact_transitions(&self) -> Result<Vec<EpochTransition>, Error> {
+    pub fn load_intact_transitions(&self) -> Result<Vec<CompactTransition>, Error> {
         Ok(omit_damaged(self.load_transitions().map(Some))?.unwrap_or_default())
     }
 

@@ -43,9 +43,7 @@ impl Client {
             let Some(entry) = profile.get_outbox_entry(&parse_id(&id)?)? else { return Ok(None) };
             // Another client may have stored the receipt under a later epoch.
             let transitions = profile.list_verified_transitions(network.get_id())?;
-            for transition in transitions.into_iter().skip(network.get_config().epoch as usize) {
-                network.add_transition(transition).map_err(describe_invalid_receipt)?;
-            }
+            network.restore_transitions(transitions).map_err(describe_invalid_receipt)?;
             let receipt = entry.get_receipt(&network).map_err(describe_invalid_receipt)?;
             Ok(receipt.map(|receipt| Receipt::new(&receipt, &network)))
         })

@@ -8,7 +8,7 @@ use std::{borrow::Cow, collections::BTreeSet};
 
 use crate::{
     Layout, LogId, MailboxQuery, MailboxSelector, Network, Schedule, VerifyError,
-    registration::FUTURE_PERIOD_COUNT,
+    parameters::find_layout, registration::FUTURE_PERIOD_COUNT,
 };
 
 pub const ARCHIVE_FLAG: u32 = 1 << 31;
@@ -73,10 +73,10 @@ impl Network {
         epoch: u64,
         period: u32,
     ) -> Result<Cow<'_, Layout>, VerifyError> {
-        let config = self.get_config_at(epoch)?;
+        let layouts = self.get_layouts(epoch)?;
         Ok(match is_archive(period) {
             true => self.get_archive_layout(period),
-            false => Cow::Borrowed(config.parameters.get_layout(period)),
+            false => Cow::Borrowed(find_layout(layouts, period)),
         })
     }
 
@@ -90,10 +90,9 @@ impl Network {
     fn get_archive_layout(&self, archive: u32) -> Cow<'_, Layout> {
         let first_period = (archive & !ARCHIVE_FLAG).saturating_sub(ARCHIVE_LIFETIME);
         let start_ms = self.get_schedule().get_period_start_ms(first_period);
-        let mut configs = self.list_epoch_starts();
-        let config = configs.rfind(|(time_ms, _)| *time_ms < start_ms).map(|(_, config)| config);
-        let layout =
-            config.unwrap_or(&self.get_genesis().config).parameters.get_layout(first_period);
+        let epoch = self.list_epoch_starts().rfind(|(time_ms, _)| *time_ms < start_ms);
+        let layouts = epoch.map_or(&*self.get_genesis().config.parameters.layouts, |it| it.1);
+        let layout = find_layout(layouts, first_period);
         match layout.mailbox_bits > MAX_ARCHIVE_MAILBOX_BITS {
             true => Cow::Owned(Layout { mailbox_bits: MAX_ARCHIVE_MAILBOX_BITS, ..layout.clone() }),
             false => Cow::Borrowed(layout),
@@ -104,8 +103,7 @@ impl Network {
 impl MailboxQuery {
     /// Names the mailbox of `selector` in the archives, by the first archive of each layout.
     pub fn for_archives(network: &Network, selector: &MailboxSelector) -> Self {
-        let layouts =
-            network.list_epoch_starts().flat_map(|(_, config)| &config.parameters.layouts);
+        let layouts = network.list_epoch_starts().flat_map(|(_, layouts)| layouts);
         let first_periods = layouts.map(|layout| layout.first_period).chain([0]);
         let archives: BTreeSet<_> = first_periods
             .map(|period| get_archive(period.saturating_add(ARCHIVE_PERIOD_COUNT - 1)))

@@ -87,7 +87,7 @@ impl Attestation {
             let message = statement.encode_message(network.get_id());
             network.verify_signers(epoch, part.signers, &message, &part.signature)?;
         }
-        let config_digest = network.get_config_at(epoch)?.compute_digest();
+        let config_digest = network.get_config_digest(epoch)?;
         Ok(VerifiedAttestation { attestation: self, config_digest })
     }
 }

@@ -91,20 +91,24 @@ impl VoteSubject {
 impl Checkpoint {
     /// Verifies the certificate against the roster of the header's epoch: one pairing check.
     pub fn verify(self, network: &Network) -> Result<VerifiedCheckpoint, VerifyError> {
-        let Self { header, certificate } = &self;
+        self.verify_signature(network, self.header.epoch)?;
+        Ok(VerifiedCheckpoint(Arc::new(self)))
+    }
+
+    /// Verifies the certificate against the roster of `roster_epoch`.
+    pub(crate) fn verify_signature(
+        &self,
+        network: &Network,
+        roster_epoch: u64,
+    ) -> Result<(), VerifyError> {
+        let Self { header, certificate } = self;
         require_equal(Field::HeaderVersion, header.version, PROTOCOL_VERSION)?;
         let subject = VoteSubject::Finalize {
             parent_view: certificate.parent_view,
             block: header.compute_digest(),
         };
         let message = subject.encode_message(network.get_id(), header.epoch, certificate.view);
-        network.verify_quorum(
-            header.epoch,
-            certificate.signers,
-            &message,
-            &certificate.signature,
-        )?;
-        Ok(VerifiedCheckpoint(Arc::new(self)))
+        network.verify_quorum(roster_epoch, certificate.signers, &message, &certificate.signature)
     }
 }
 

@@ -10,7 +10,7 @@ use toml::{
     de::{DeTable, Deserializer},
 };
 
-use crate::{FormatError, constants::MAX_FILE_SIZE};
+use crate::FormatError;
 
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     let bytes = borsh::to_vec(value).expect("encoding into a vector cannot fail");
@@ -73,7 +73,6 @@ pub fn parse_toml_of_versions<T: DeserializeOwned>(
     struct Versioned {
         version: u32,
     }
-    check_size(text.len(), MAX_FILE_SIZE)?;
     let describe_error = |mut error: toml::de::Error| {
         error.set_input(Some(text));
         to_malformed(error)

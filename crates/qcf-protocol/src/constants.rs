@@ -94,5 +94,5 @@ pub const MAX_CHANGE_SIZE: usize = 192 * 1024;
 pub const MAX_SLOT_HISTORY_SIZE: usize = 16 * 1024;
 /// No request or response is larger.
 pub const MAX_MESSAGE_SIZE: usize = 256 * 1024;
-/// The size limit of a network file or receipt file.
+/// The size limit of a document that holds no chain of changes. A chain has no limit.
 pub const MAX_FILE_SIZE: usize = 64 * 1024 * 1024;

@@ -159,6 +159,7 @@ pub enum StreamError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
     Answer,
+    ConfigDelta,
     DeviceName,
     NamedRequest,
     OwnershipCertificate,

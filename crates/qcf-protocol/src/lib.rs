@@ -47,7 +47,10 @@ pub use mailbox::{
 };
 pub use merkle::Frontier;
 pub use message::{Heads, Rejection, Request, Response};
-pub use network::{Config, EpochTransition, Genesis, Network, NetworkFile, RelayEntry};
+pub use network::{
+    CompactTransition, Config, EpochTransition, Genesis, Network, NetworkFile, RelayEntry,
+    Transition,
+};
 pub use parameters::{Layout, MailboxSelector, Parameters};
 pub use pass::{GroupReceipts, GroupSubmission, InclusionProof, RecordGroup};
 pub use qcf_crypto::Digest;

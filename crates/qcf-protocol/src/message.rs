@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Change, Checkpoint, Digest, EpochTransition, FormatError, GroupReceipts, GroupSubmission,
+    Change, Checkpoint, CompactTransition, Digest, FormatError, GroupReceipts, GroupSubmission,
     HeadProof, MailboxQuery, Nonce, NonceProof, ReadRequest, ReceiptProof, Submission,
     beacon::BeaconProof,
     change::readiness::ReadinessMap,
@@ -56,7 +56,7 @@ pub enum Response {
     Fresh(Heads, NonceProof, Option<BeaconProof>),
     Receipt(Box<ReceiptProof>),
     /// The transitions of consecutive epochs, as many as fit. Empty if the server knows no such epoch.
-    Transitions(Vec<EpochTransition>),
+    Transitions(Vec<CompactTransition>),
     Registration(RegistrationResponse),
     Rejected(Rejection),
     /// Not verified, and empty unless the server consents to that handover.

@@ -4,16 +4,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::Digest;
 
 use crate::{
-    Checkpoint, EpochTransition, FormatError, HeadProof, LogId, Network, Page, Record, ServerIndex,
-    VerifiedCheckpoint, VerifyError,
+    Checkpoint, CompactTransition, EpochTransition, FormatError, HeadProof, LogId, Network, Page,
+    Record, ServerIndex, Transition, VerifiedCheckpoint, VerifyError,
+    archive::is_archive,
     codec::{decode, encode, to_malformed},
-    constants::MAX_FILE_SIZE,
-    error::{Field, require, require_equal, require_increase},
+    error::{Field, require, require_digest, require_equal, require_increase},
     record::compute_record_id,
 };
 
-const FILE_MAGIC: &[u8; 11] = b"qcf-receipt";
-const FILE_VERSION: u8 = 1;
+pub const FILE_MAGIC: &[u8; 11] = b"qcf-receipt";
+/// Has a whole configuration for each epoch. It is still written if there is none.
+const FULL_VERSION: u8 = 1;
+const COMPACT_VERSION: u8 = 2;
 
 /// A checkpoint and the inclusion proof of one record, not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,10 +46,11 @@ pub struct Receipt {
 /// assert_eq!(receipt.get_proof().position, 1);
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct ReceiptFile {
     pub network_id: Digest,
-    pub transitions: Vec<EpochTransition>,
+    /// All have the same form. Compact ones may skip the epochs that keep the roster.
+    pub transitions: Vec<Transition>,
     pub proof: ReceiptProof,
 }
 
@@ -96,38 +99,62 @@ impl Receipt {
         compute_record_id(self.proof.log, &self.proof.record.hash_leaf())
     }
 
+    /// The size of the file depends on the changes of the roster, and not on the number of epochs.
     pub fn to_file(&self, network: &Network) -> ReceiptFile {
-        let transitions = (1..=self.checkpoint.get_header().epoch)
-            .filter_map(|epoch| network.get_transition(epoch))
-            .collect();
+        let epoch = self.checkpoint.get_header().epoch;
+        let transitions = match is_archive(self.proof.log.period) {
+            true => (1..=epoch).filter_map(|epoch| network.get_transition(epoch)).collect(),
+            false => network.list_sparse_transitions(epoch).expect("each delta has applied before"),
+        };
+        let transitions = transitions.into_iter().map(Transition::from).collect();
         ReceiptFile { network_id: *network.get_id(), transitions, proof: self.proof.clone() }
     }
 }
 
 impl ReceiptFile {
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(FILE_MAGIC, FILE_VERSION, self))
+        let is_compact = self.transitions.iter().any(Transition::is_compact);
+        encode(&(FILE_MAGIC, if is_compact { COMPACT_VERSION } else { FULL_VERSION }, self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         match bytes.strip_prefix(FILE_MAGIC).and_then(<[u8]>::split_first) {
-            Some((&FILE_VERSION, content)) => decode(content, MAX_FILE_SIZE),
+            Some((&FULL_VERSION, content)) => Self::decode_content::<EpochTransition>(content),
+            Some((&COMPACT_VERSION, content)) => {
+                Some(Self::decode_content::<CompactTransition>(content)?)
+                    .filter(|file| !file.transitions.is_empty())
+                    .ok_or_else(|| to_malformed("a receipt of version 2 has no transition"))
+            }
             Some((&version, _)) => Err(FormatError::UnsupportedVersion(version.into())),
             None => Err(to_malformed("the file does not start with \"qcf-receipt\"")),
         }
     }
 
-    pub fn verify(self, network: &Network) -> Result<Receipt, VerifyError> {
-        network.check_id(self.network_id)?;
-        // Starting at the genesis verifies every transition in the file, including those that `network`
-        // knows.
-        let mut network = Network::new(network.get_genesis().clone(), Vec::new())?;
+    pub fn verify(self, known: &Network) -> Result<Receipt, VerifyError> {
+        known.check_id(self.network_id)?;
+        // Starting at the genesis verifies every transition in the file, including those of `known`.
+        let mut network = Network::new(known.get_genesis().clone(), Vec::new())?;
         for transition in self.transitions {
-            require_increase(Field::Epoch, transition.config.epoch, network.get_config().epoch)?;
-            network.add_transition(transition)?;
+            let epoch = transition.get_epoch();
+            require_increase(Field::Epoch, epoch, network.get_config().epoch)?;
+            // The layout of an archive is that of an earlier epoch, which a gap could hide.
+            match is_archive(self.proof.log.period) {
+                true => network.add_transition(transition)?,
+                false => network.add_sparse_transition(transition)?,
+            }
+            if let Ok(expected) = known.get_config_digest(epoch) {
+                require_digest(Field::ConfigDigest, network.get_config_digest(epoch)?, expected)?;
+            }
         }
         let epoch = self.proof.checkpoint.header.epoch;
         let receipt = self.proof.verify(&network)?;
         require_equal(Field::Epoch, network.get_config().epoch, epoch).map(|()| receipt)
+    }
+
+    fn decode_content<T: BorshDeserialize + Into<Transition>>(
+        content: &[u8],
+    ) -> Result<Self, FormatError> {
+        let (network_id, transitions, proof): (_, Vec<T>, _) = decode(content, usize::MAX)?;
+        Ok(Self { network_id, transitions: transitions.into_iter().map(T::into).collect(), proof })
     }
 }

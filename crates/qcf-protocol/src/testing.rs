@@ -323,7 +323,7 @@ impl TestNetwork {
         GroupReceipts { checkpoint: self.prove_mailbox(0).checkpoint, proofs }
     }
 
-    fn prove_mailbox(&self, mailbox: u32) -> Heads {
+    pub fn prove_mailbox(&self, mailbox: u32) -> Heads {
         self.create_heads(&Nonce([0; 32]), &MailboxQuery(vec![LogId { period: 0, mailbox }])).0
     }
 

@@ -33,6 +33,13 @@ fn load_network() -> Network {
     Network::parse(&fs::read_to_string(get_path("network.toml")).unwrap()).unwrap()
 }
 
+/// Returns the network with the transitions of the receipt.
+fn load_compact_source() -> Network {
+    let mut network = load_network();
+    network.restore_transitions(load_receipt_file().transitions).unwrap();
+    network
+}
+
 fn load_receipt_file() -> ReceiptFile {
     ReceiptFile::decode(&fs::read(get_path("receipt.bin")).unwrap()).unwrap()
 }
@@ -148,7 +155,7 @@ fn merkle_proofs_match() {
 fn checkpoints_and_receipt_match() {
     let (network, file) = (load_network(), load_receipt_file());
     let receipt = file.clone().verify(&network).unwrap();
-    let checkpoints = file.transitions.iter().map(|transition| &transition.checkpoint);
+    let checkpoints = file.transitions.iter().map(|transition| transition.get_checkpoint());
     let cases = checkpoints.chain([&file.proof.checkpoint]).map(|checkpoint| {
         let (header, certificate) = (&checkpoint.header, &checkpoint.certificate);
         let block = header.compute_digest();
@@ -207,7 +214,8 @@ fn slots_and_passes_match() {
 
 #[test]
 fn messages_match() {
-    let ReceiptFile { transitions, proof, .. } = load_receipt_file();
+    let proof = load_receipt_file().proof;
+    let transitions = load_compact_source().list_transitions();
     let (log, record) = (proof.log, proof.record);
     let query = MailboxQuery(vec![log]);
     let heads = Heads { checkpoint: proof.checkpoint.clone(), proofs: vec![proof.head.clone()] };

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -10,8 +11,11 @@ use std::{
 
 use anyhow::Context;
 use qcf_crypto::ed25519;
-use qcf_io::blocking::run_blocking;
-use qcf_protocol::{EpochTransition, Network};
+use qcf_io::{
+    blocking::run_blocking,
+    files::{DocumentError, read_document, restore_network_file},
+};
+use qcf_protocol::{CompactTransition, Network};
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
@@ -52,16 +56,14 @@ impl RosterFollower {
     pub fn load(config: &RelayConfig) -> anyhow::Result<Self> {
         let mut network = read_network(&config.network_file)?;
         let state_file = config.get_state_file();
-        if state_file.exists() {
-            let restore = |saved: Network| {
-                Ok(saved
-                    .list_transitions()
-                    .into_iter()
-                    .try_for_each(|transition| network.add_transition(transition))?)
-            };
-            if let Err(error) = read_network(&state_file).and_then(restore) {
-                tracing::warn!("ignoring the state file {}: {error:#}", state_file.display());
+        match restore_network_file(&state_file) {
+            Ok(saved) => {
+                if let Err(error) = network.extend_from(&saved) {
+                    tracing::warn!("ignoring the state file {}: {error}", state_file.display());
+                }
             }
+            Err(DocumentError::Io { source, .. }) if source.kind() == ErrorKind::NotFound => {}
+            Err(error) => tracing::warn!("ignoring the state file: {error}"),
         }
         Ok(Self {
             network: watch::Sender::new(Arc::new(network)),
@@ -131,7 +133,7 @@ impl RosterFollower {
     }
 
     /// Verifies `transitions`, and returns whether they lead to a later epoch.
-    async fn adopt_transitions(&mut self, transitions: Vec<EpochTransition>) -> bool {
+    async fn adopt_transitions(&mut self, transitions: Vec<CompactTransition>) -> bool {
         if transitions.is_empty() {
             return false;
         }
@@ -200,7 +202,7 @@ impl RosterFollower {
 }
 
 fn read_network(path: &Path) -> anyhow::Result<Network> {
-    let text = qcf_io::files::read_text_file(path, qcf_protocol::constants::MAX_FILE_SIZE)
+    let text = read_document(path)
         .with_context(|| format!("cannot read the network file {}", path.display()))?;
     Network::parse(&text).with_context(|| format!("invalid network file {}", path.display()))
 }

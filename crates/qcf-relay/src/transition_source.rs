@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_channel::{Connection, connect_tcp};
 use qcf_protocol::{
-    EpochRange, EpochTransition, RelayEntry, Request, Response, codec, constants::MAX_MESSAGE_SIZE,
-    oblivious::TRANSITIONS_PATH,
+    CompactTransition, EpochRange, RelayEntry, Request, Response, codec,
+    constants::MAX_MESSAGE_SIZE, oblivious::TRANSITIONS_PATH,
 };
 use tokio::time::timeout;
 
@@ -21,7 +21,7 @@ pub enum TransitionSource {
 
 impl TransitionSource {
     /// Returns unverified transitions from `first_epoch` on, or none after any failure.
-    pub async fn fetch_transitions(&self, first_epoch: u64) -> Vec<EpochTransition> {
+    pub async fn fetch_transitions(&self, first_epoch: u64) -> Vec<CompactTransition> {
         let fetch = async {
             match self {
                 Self::Server(session) => fetch_from_server(session, first_epoch).await,
@@ -32,7 +32,7 @@ impl TransitionSource {
     }
 }
 
-async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<EpochTransition>> {
+async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<CompactTransition>> {
     let (sealed, opener) =
         session.get_key().seal_request(&Request::Transitions(first_epoch)).ok()?;
     match opener.open_response(&session.send_request(sealed.into(), None).await.ok()?).ok()? {
@@ -41,7 +41,7 @@ async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<Ep
     }
 }
 
-async fn fetch_from_relay(relay: &RelayEntry, first_epoch: u64) -> Option<Vec<EpochTransition>> {
+async fn fetch_from_relay(relay: &RelayEntry, first_epoch: u64) -> Option<Vec<CompactTransition>> {
     let stream = connect_tcp(&relay.address).await.ok()?;
     let connection = Connection::establish(stream, &relay.key, CONNECTION_OPTIONS).await.ok()?;
     let body = codec::encode(&EpochRange::starting_at(first_epoch));

@@ -246,7 +246,7 @@ mod tests {
                 .map(|_| layout.get_mailbox(&choose_selector(&network, layout, &mut rng)))
                 .collect::<BTreeSet<_>>()
         };
-        let mut layout = Layout { first_period: 0, mailbox_bits: 2, desks: BTreeSet::new() };
+        let mut layout = Layout { first_period: 0, mailbox_bits: 2, desks: Default::default() };
         assert_eq!(list_mailboxes(&layout), (0..4).collect());
         layout.desks.insert("tips@example.org".parse::<Address>().unwrap());
         assert_eq!(list_mailboxes(&layout), (0..5).collect());

@@ -69,11 +69,9 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     }
     let (key_directory, vote_directory) = (config.key_directory.clone(), keys.get_vote_directory());
     let mut known_network = network.clone();
-    for transition in KeySource::load_transitions(&keys)? {
-        known_network
-            .add_transition(transition)
-            .context("key_directory belongs to another network")?;
-    }
+    known_network
+        .restore_transitions(KeySource::load_transitions(&keys)?)
+        .context("key_directory belongs to another network")?;
     let client_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(available_parallelism()?.get().min(MAX_CLIENT_THREAD_COUNT))
         .thread_name("qcf-clients")

@@ -39,7 +39,7 @@ pub async fn run(
             continue;
         }
         if let Some(tip) = replica.get_tip() {
-            let _ = core.add_transitions(tip.network.list_transitions());
+            let _ = core.extend_network(&tip.network);
         }
         // Transitions are kept as they arrive, so a silent source only delays the end of the round.
         let _ = timeout(ROUND_TIMEOUT, fetch_transitions(&core, &replica)).await;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{Config, EpochTransition, Network, Roster, testing::TestServer};
+use qcf_protocol::{CompactTransition, Config, Network, Roster, testing::TestServer};
 use qcf_server::replica::{KeySource, LossHeight};
 
 #[derive(Clone, Default)]
 pub struct KeyFiles {
-    pub transitions: Vec<EpochTransition>,
+    pub transitions: Vec<CompactTransition>,
     /// The keys of the roster versions below this one have been erased.
     pub first_version: u32,
     /// Unreadable roster keys load as absent ones.
@@ -80,7 +80,7 @@ impl KeySource for SimulatedKeys {
         Ok(())
     }
 
-    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>> {
+    fn load_transitions(&self) -> anyhow::Result<Vec<CompactTransition>> {
         Ok(self.files.lock().transitions.clone())
     }
 

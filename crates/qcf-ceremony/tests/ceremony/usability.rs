@@ -107,7 +107,8 @@ fn largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal(
     parameters.dkim_domains.extend((0..8).map(|index| format!("{index:040}.example")));
     propose_parameters(&network, parameters).unwrap();
     let mut parameters = founding.parameters.clone();
-    let layout = Layout { first_period: 9, desks: [].into(), ..parameters.layouts[0].clone() };
+    let layout =
+        Layout { first_period: 9, desks: Default::default(), ..parameters.layouts[0].clone() };
     parameters.layouts.push(layout);
     propose_parameters(&network, parameters).unwrap();
     servers.extend((4..12).map(|index| Server::create(&format!("server-{index}"))));

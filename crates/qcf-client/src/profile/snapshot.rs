@@ -156,7 +156,7 @@ impl Transaction<'_> {
             Some((count, rows)) if count == change_count => rows,
             _ => Arc::new(SnapshotRows {
                 proxy: self.get(&())?,
-                network: self.get(&())?,
+                network: self.get_network_after(0)?,
                 identity: self.get(&())?,
                 requests: self.list()?,
                 subscriptions: self.list()?,

@@ -171,9 +171,7 @@ impl Attempt {
         };
         let epoch = network.get_config().epoch;
         let earlier_epochs = (1..=epoch).rev().take_while(began_after_claim).map(|it| it - 1);
-        let configs =
-            [epoch].into_iter().chain(earlier_epochs).flat_map(|it| network.get_config_at(it));
-        configs.map(|config| &config.roster).collect()
+        [epoch].into_iter().chain(earlier_epochs).flat_map(|it| network.get_roster(it)).collect()
     }
 
     pub fn get_device_key(&self) -> ed25519::SigningKey {

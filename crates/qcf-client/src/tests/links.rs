@@ -101,11 +101,11 @@ async fn founding_file_works_after_200_epochs_in_one_send_on_the_slowest_link() 
 async fn every_slice_of_a_send_or_a_fetch_stores_further_transitions() {
     let simulation = Simulation::new(7);
     let user = User::register(&simulation, &get_ada());
-    add_epochs(&simulation, 200);
+    add_epochs(&simulation, 1000);
     simulation.lock().link_delay = Duration::from_secs(2);
     simulation.lock().bytes_per_s = Some(4000);
     let mut epochs = vec![0];
-    while epochs.last() != Some(&200) {
+    while epochs.last() != Some(&1000) {
         let client = user.reopen();
         // The link drops what a killed process had asked for.
         simulation.lock().clear_downlink();

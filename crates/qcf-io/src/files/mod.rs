@@ -20,7 +20,10 @@ use zeroize::Zeroizing;
 pub use self::durable::{Damage, DurableFile, DurableFileError, correct_bit, is_media_error};
 #[cfg(unix)]
 pub use self::erase::erase_path;
-pub use self::network::{DocumentError, read_document, read_network_file, verify_network_file};
+pub use self::network::{
+    DocumentError, read_document, read_network_file, read_receipt_file, restore_network_file,
+    verify_network_file,
+};
 #[cfg(unix)]
 pub use self::write::{check_parent_is_writable, create_atomically, sync_parent, write_atomically};
 

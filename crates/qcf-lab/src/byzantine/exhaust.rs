@@ -16,7 +16,7 @@ use qcf_consensus::{
 };
 use qcf_crypto::{ed25519::Signature, hash::hash_labeled};
 use qcf_protocol::{
-    Address, Block, Body, Certificate, Change, Digest, EpochTransition, Header, LogId, Page,
+    Address, Block, Body, Certificate, Change, CompactTransition, Digest, Header, LogId, Page,
     PageRequest, Parameters, RecordGroup, Submission, VoteSubject,
     attestation::Statement,
     change::readiness::{MemberState, Readiness},
@@ -445,8 +445,11 @@ impl<'a> MessageBuilder<'a> {
             Large::StatusResponse => {
                 let mut config = self.tip.network.get_config().clone();
                 config.parameters = self.create_parameters();
-                let transition =
-                    Some(EpochTransition { checkpoint: self.tip.checkpoint.clone(), config });
+                let transition = Some(CompactTransition::new(
+                    self.tip.checkpoint.clone(),
+                    self.tip.network.get_config(),
+                    &config,
+                ));
                 let (epoch, held_votes) = (self.epoch, Vec::new());
                 let status = PeerStatus {
                     stalled_height: None,

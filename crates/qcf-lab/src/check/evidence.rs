@@ -161,9 +161,10 @@ impl Evidence {
         let checkpoint = self.get_checkpoint(&receipt.checkpoint)?;
         let proof = receipt.to_proof(checkpoint.get_checkpoint().clone(), *record);
         proof.verify_under(&self.network, checkpoint.clone()).context("the receipt is invalid")?;
-        let parameters = &self.network.get_config_at(checkpoint.get_header().epoch)?.parameters;
+        let layout =
+            self.network.get_table_layout(checkpoint.get_header().epoch, receipt.log.period)?;
         let selector = self.network.select_mailbox(&parse_address(call)?);
-        let mailbox = parameters.get_layout(receipt.log.period).get_mailbox(&selector);
+        let mailbox = layout.get_mailbox(&selector);
         ensure!(receipt.log.mailbox == mailbox, "the receipt is not for mailbox {mailbox}");
         self.logs.check_prefix(receipt.log, receipt.head.0.head.length, &receipt.head.0.head.root)
     }

@@ -34,7 +34,7 @@ impl CommitLog {
         else {
             return Ok(());
         };
-        let schedule = get_leader_schedule(tip.network.get_config_at(header.epoch)?);
+        let schedule = get_leader_schedule(&tip.network.build_config(header.epoch)?);
         let server_count = schedule.server_count;
         // A penalty names the views that it covers, so the latest penalties also explain recent
         // views.

@@ -29,7 +29,7 @@ impl Operation {
                 return Err(Fault::UNEXPECTED_RESPONSE);
             };
             self.core.add_transitions(transitions)?;
-            Ok(self.get_network().get_config_at(epoch)?.clone())
+            Ok(self.get_network().build_config(epoch)?)
         };
         Ok(self.run_hedged("the transition to the new epoch", COMMIT_DELAY, attempt).await?.1)
     }

@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream::FuturesOrdered};
 use qcf_protocol::{
-    Checkpoint, EpochRange, Network, Response, ServerIndex, VerifiedCheckpoint, VerifyError, codec,
+    Checkpoint, EpochRange, Network, Response, ServerIndex, VerifiedCheckpoint, VerifyError,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,8 +19,8 @@ use super::{
 };
 use crate::{blocking::run_blocking, transport::ErrorKind};
 
-/// The size of one request's transitions: 8 s on the slowest link, so every 30 s slice stores some.
-const BATCH_SIZE: usize = 32 << 10;
+/// The epochs of one request. Small changes fill a batch with about this many.
+const BATCH_EPOCH_COUNT: u64 = 48;
 /// The batches in flight: 1 MiB for each round trip.
 const BATCH_WINDOW: usize = 32;
 
@@ -162,37 +162,30 @@ impl Operation {
 
     /// Verifies and adopts the transitions up to `last_epoch`, with `window` batches in flight.
     async fn download_transitions(&self, last_epoch: u64, window: usize) -> Result<(), ErrorKind> {
+        let fetch_batch = |epochs| async move { (epochs, self.fetch_transitions(epochs).await) };
+        let missing = EpochRange { first: self.get_epoch() + 1, last: last_epoch };
+        let (mut ranges, mut batches) = (missing.split(BATCH_EPOCH_COUNT), FuturesOrdered::new());
         while self.get_epoch() < last_epoch {
-            let config_size = codec::encode(self.get_network().get_config()).len();
-            let transition_count = (BATCH_SIZE / config_size).max(1);
-            let ranges =
-                (self.get_epoch() + 1..=last_epoch).step_by(transition_count).map(|first| {
-                    EpochRange {
-                        first,
-                        last: last_epoch.min(first.saturating_add(transition_count as u64 - 1)),
-                    }
-                });
-            let fetch_batch =
-                |epochs| async move { (epochs, self.fetch_transitions(epochs).await) };
-            let mut batches = stream::iter(ranges).map(fetch_batch).buffered(window);
-            loop {
-                let (start, stopwatch) = (Instant::now(), self.start_stopwatch());
-                let get_timeout = || self.get_hedge_delay(SILENCE_TIMEOUT);
-                let Some(batch) =
-                    self.run_with_timeout(stopwatch, get_timeout, batches.next()).await
-                else {
-                    return Err(describe_bad_transitions(format_args!(
-                        "none within {:.1?}",
-                        get_timeout()
-                    )));
-                };
-                let Some((epochs, response)) = batch else { break };
-                self.adopt_transitions(epochs.first, response?, start).await?;
-                // The configurations have grown, so the batch was cut short.
-                if self.get_epoch() < epochs.last {
-                    break;
-                }
-            }
+            let request_count = window.saturating_sub(batches.len());
+            batches.extend(ranges.by_ref().take(request_count).map(fetch_batch));
+            let (start, stopwatch) = (Instant::now(), self.start_stopwatch());
+            let get_timeout = || self.get_hedge_delay(SILENCE_TIMEOUT);
+            let Some(batch) = self.run_with_timeout(stopwatch, get_timeout, batches.next()).await
+            else {
+                return Err(describe_bad_transitions(format_args!(
+                    "none within {:.1?}",
+                    get_timeout()
+                )));
+            };
+            let Some((epochs, response)) = batch else { break };
+            self.adopt_transitions(epochs.first, response?, start).await?;
+            // Large changes cut a batch short. Its rest comes in batches of the length that fitted.
+            let rest = EpochRange { first: self.get_epoch() + 1, last: epochs.last };
+            let rest_ranges = Vec::from_iter(rest.split(rest.first - epochs.first));
+            rest_ranges
+                .into_iter()
+                .rev()
+                .for_each(|epochs| batches.push_front(fetch_batch(epochs)));
         }
         Ok(())
     }

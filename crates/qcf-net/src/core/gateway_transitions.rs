@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream::FuturesUnordered};
 use qcf_channel::{Connection, ConnectionOptions, connect_tcp};
 use qcf_protocol::{
-    Descriptor, EpochTransition, Request, Response,
+    CompactTransition, Descriptor, Request, Response,
     oblivious::{MAX_SEALED_SIZE, REQUEST_PATH, VerifiedGatewayKey},
 };
 use rand::seq::IndexedRandom;
@@ -39,7 +39,7 @@ impl Core {
     }
 }
 
-async fn query_gateway(server: &Descriptor, first_epoch: u64) -> Option<Vec<EpochTransition>> {
+async fn query_gateway(server: &Descriptor, first_epoch: u64) -> Option<Vec<CompactTransition>> {
     let options = ConnectionOptions::new(MAX_SEALED_SIZE, QUERY_TIMEOUT);
     let stream = connect_tcp(&server.gateway_address).await.ok()?;
     let connection = Connection::establish(stream, &server.identity_key, options).await.ok()?;

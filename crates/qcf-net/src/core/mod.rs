@@ -30,7 +30,7 @@ mod work;
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use qcf_protocol::{EpochTransition, Network, VerifyError};
+use qcf_protocol::{Network, Transition, VerifyError};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 
@@ -127,14 +127,14 @@ impl Core {
     }
 
     /// Verifies and adopts the transition to the next epoch. A transition to a known epoch changes nothing.
-    pub fn add_transition(&self, transition: EpochTransition) -> Result<(), VerifyError> {
+    pub fn add_transition(&self, transition: impl Into<Transition>) -> Result<(), VerifyError> {
         self.add_transitions([transition])
     }
 
     /// Like [`Self::add_transition`] for each of `transitions`. Those before an invalid one are adopted.
     pub fn add_transitions(
         &self,
-        transitions: impl IntoIterator<Item = EpochTransition>,
+        transitions: impl IntoIterator<Item: Into<Transition>>,
     ) -> Result<(), VerifyError> {
         // Verification runs outside the lock, so a forged transition delays no other operation.
         let mut extended = Network::clone(&self.get_network());
@@ -142,6 +142,18 @@ impl Core {
             transitions.into_iter().try_for_each(|transition| extended.add_transition(transition));
         self.adopt_network(extended);
         result
+    }
+
+    /// Adopts the later epochs of `other`, as [`Network::extend_from`] does.
+    pub fn extend_network(&self, other: &Network) -> Result<(), VerifyError> {
+        let mut extended = Network::clone(&self.get_network());
+        extended.extend_from(other).map(|()| self.adopt_network(extended))
+    }
+
+    /// Adopts transitions from this party's own storage, as [`Network::restore_transitions`] does.
+    pub fn restore_transitions(&self, transitions: Vec<Transition>) -> Result<(), VerifyError> {
+        let mut extended = Network::clone(&self.get_network());
+        extended.restore_transitions(transitions).map(|()| self.adopt_network(extended))
     }
 
     /// Replaces the network with `extended`, which has been verified from it, if that has a later epoch.

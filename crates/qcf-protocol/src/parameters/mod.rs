@@ -1,5 +1,6 @@
 //! The settings that the operators change through the log.
 
+mod desks;
 mod encoding;
 
 use std::collections::BTreeSet;
@@ -8,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
+pub use self::desks::Desks;
 use crate::{
     Address, MixDescriptor, RelayEntry, SlotSettings, VerifyError,
     constants::{
@@ -69,7 +71,7 @@ pub struct Layout {
     pub first_period: u32,
     pub mailbox_bits: u8,
     /// Public tip desks. They share the desk mailbox.
-    pub desks: BTreeSet<Address>,
+    pub desks: Desks,
 }
 
 /// What determines a mailbox under any layout: a hash, and the address if there is one.
@@ -107,7 +109,7 @@ impl Parameters {
             challenge_difficulty: DEFAULT_CHALLENGE_DIFFICULTY,
             dkim_domains: BTreeSet::new(),
             intake_addresses: Vec::new(),
-            layouts: vec![Layout { first_period: 0, mailbox_bits, desks: BTreeSet::new() }],
+            layouts: vec![Layout { first_period: 0, mailbox_bits, desks: Desks::default() }],
         }
     }
 
@@ -150,10 +152,7 @@ impl Parameters {
 
     /// Returns the layout of `period`. The parameters must have passed [`Self::validate`].
     pub fn get_layout(&self, period: u32) -> &Layout {
-        self.layouts
-            .iter()
-            .rfind(|layout| layout.first_period <= period)
-            .unwrap_or(&self.layouts[0])
+        find_layout(&self.layouts, period)
     }
 
     pub fn validate(&self, max_mailbox_bits: u8) -> Result<(), VerifyError> {
@@ -203,6 +202,11 @@ impl Parameters {
 /// number exceeds it with a probability below 10^-15.
 pub fn compute_cover_limit(mean_count: f64) -> usize {
     (mean_count + 8.0 * mean_count.sqrt()) as usize + 16
+}
+
+/// Returns the layout of `period` among `layouts`, which are not empty.
+pub(crate) fn find_layout(layouts: &[Layout], period: u32) -> &Layout {
+    layouts.iter().rfind(|layout| layout.first_period <= period).unwrap_or(&layouts[0])
 }
 
 impl Layout {

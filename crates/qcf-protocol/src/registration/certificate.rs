@@ -117,7 +117,7 @@ impl VerifiedOwnership {
 /// Returns an epoch whose roster has `roster_version`.
 fn find_epoch(network: &Network, roster_version: u32) -> Result<u64, VerifyError> {
     let has_version = |epoch: &u64| {
-        network.get_config_at(*epoch).is_ok_and(|config| config.roster.version == roster_version)
+        network.get_roster(*epoch).is_ok_and(|roster| roster.version == roster_version)
     };
     (0..=network.get_config().epoch)
         .rfind(has_version)

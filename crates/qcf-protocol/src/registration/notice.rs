@@ -70,7 +70,7 @@ pub fn is_notice_in_time(
     // Every named request holds such a certificate. The releases that wrote it had no mixes.
     if OwnershipCertificate::decode_compact(&mut body).is_ok() && body.is_empty() {
         let age_s = record.get_expiry_s().saturating_sub(ownership.get_claim().time_s);
-        return network.get_config_at(0).is_ok_and(|config| config.parameters.is_legacy())
+        return network.get_genesis().config.parameters.is_legacy()
             && !is_archive(log.period)
             && age_s <= CLAIM_LIFETIME_S + NOTICE_LIFETIME_S;
     }

@@ -4,10 +4,11 @@ use super::{LATE_BATCH_FLAG, MixDescriptor, Slot, SlotError, WorkTerms, history:
 use crate::{
     Config, Network, Schedule,
     constants::{MIN_OFFER_LEAD_MS, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
+    parameters::find_layout,
 };
 
 /// The slots of one configuration.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct SlotTable {
     start_ms: u64,
     /// Oldest first. Empty for parameters of version 1.
@@ -29,7 +30,7 @@ impl Network {
     pub fn get_slot(&self, number: u64) -> Result<Slot, SlotError> {
         let has_slot =
             |table: &SlotTable| table.terms.first().is_some_and(|terms| terms.first_slot <= number);
-        let (config, table) =
+        let (layouts, table) =
             self.list_slot_tables().rfind(|(_, table)| has_slot(table)).ok_or(SlotError::NoMix)?;
         let SlotSpan { start_ms, end_ms, terms, .. } =
             table.find_span(number).ok_or(SlotError::Unknown { number })?;
@@ -47,7 +48,7 @@ impl Network {
             record_difficulty: settings.record_difficulty,
             pass_limit: u64::from(settings.pass_limit_per_s) * u64::from(settings.slot_s),
             cover_per_mailbox_per_hour: settings.cover_per_mailbox_per_hour,
-            mailbox_count: config.parameters.get_layout(period).get_mailbox_count(),
+            mailbox_count: find_layout(layouts, period).get_mailbox_count(),
         })
     }
 

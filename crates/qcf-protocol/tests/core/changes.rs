@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use qcf_protocol::{
     Body, Change, ChangeError, Digest, EpochTransition, Layout, Network, Parameters, Proposal,
     VerifyError,
@@ -165,7 +163,7 @@ fn change_expires_in_agreed_time() {
 fn layout_changes_only_for_a_later_period() {
     let test = TestNetwork::new(4, 3, 1);
     let mut proposal = Proposal { expiry_ms: Some(u64::MAX), ..create_proposal(&test) };
-    let desks = BTreeSet::from([get_address()]);
+    let desks = [get_address()].into_iter().collect();
     proposal.parameters.layouts.push(Layout { first_period: 1, mailbox_bits: 4, desks });
     let selector = test.network.select_mailbox(&get_address());
     assert!(proposal.parameters.get_layout(0).get_mailbox(&selector) < 8);

@@ -1,5 +1,6 @@
 //! Tests of the formats and verification rules that every party shares.
 
+mod chain;
 mod changes;
 mod envelopes;
 mod merkle;

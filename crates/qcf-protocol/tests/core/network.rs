@@ -21,10 +21,10 @@ fn a_network_file_survives_an_editor_but_not_a_changed_key() {
     let error = Network::parse(&text.replace(&keys[0], &keys[1])).unwrap_err();
     assert!(error.to_string().contains("does not hash to network_id"), "{error}");
     assert!(
-        Network::parse(&text.replacen("version = 2", "version = 3", 1))
+        Network::parse(&text.replacen("version = 2", "version = 4", 1))
             .unwrap_err()
             .to_string()
-            .contains("version 3")
+            .contains("version 4")
     );
 }
 

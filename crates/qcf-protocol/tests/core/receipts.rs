@@ -25,7 +25,7 @@ fn a_receipt_file_with_a_transition_after_its_epoch_does_not_verify() {
     let mut file = proof.verify(&test.network).unwrap().to_file(&test.network);
     test.change_parameters(test.network.get_config().parameters.clone()).unwrap();
     file.clone().verify(&test.network).unwrap();
-    file.transitions = test.network.list_transitions();
+    file.transitions = test.network.list_transitions().into_iter().map(Into::into).collect();
     assert!(file.verify(&test.network).is_err());
 }
 

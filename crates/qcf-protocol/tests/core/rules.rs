@@ -97,7 +97,7 @@ fn a_receipt_file_holds_each_transition_once() {
     let transition = create_transition(&test, &proof.checkpoint.header, |_| ());
     let mut file = proof.verify(&test.network).unwrap().to_file(&test.network);
     assert!(file.clone().verify(&test.network).is_ok());
-    file.transitions.extend([transition.clone(), transition]);
+    file.transitions.extend([transition.clone().into(), transition.into()]);
     assert_refused(
         file.verify(&test.network),
         VerifyError::NotIncreasing { field: Field::Epoch, value: 1, previous: 1 },

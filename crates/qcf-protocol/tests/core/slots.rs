@@ -106,7 +106,7 @@ fn a_layout_changes_only_for_a_period_that_no_offered_slot_has() {
         parameters.layouts.push(Layout {
             first_period: 1,
             mailbox_bits: 3,
-            desks: BTreeSet::new(),
+            desks: Default::default(),
         });
         let expected = (!is_allowed).then(|| ChangeError::PeriodStarted { period: 1 }.into());
         assert_eq!(test.change_parameters(parameters).err(), expected);

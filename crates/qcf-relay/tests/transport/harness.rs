@@ -23,7 +23,7 @@ use qcf_net::transport::{
     TransportStream,
 };
 use qcf_protocol::{
-    Descriptor, EpochRange, EpochTransition, LogId, MailboxQuery, Network, Nonce, ReadChunk,
+    CompactTransition, Descriptor, EpochRange, LogId, MailboxQuery, Network, Nonce, ReadChunk,
     ReadRequest, Record, RelayEntry, Request, Response, codec,
     constants::RECORD_SIZE,
     oblivious::{MAX_SEALED_SIZE, RelayGreeting},
@@ -70,7 +70,7 @@ pub struct Script {
     /// Signs fresh checkpoints, and supplies transitions.
     pub ledger: Mutex<TestNetwork>,
     /// What every gateway returns for an epoch that `ledger` lacks.
-    pub transitions: Mutex<Vec<EpochTransition>>,
+    pub transitions: Mutex<Vec<CompactTransition>>,
     pub transition_request_count: AtomicUsize,
     pub read_count: AtomicUsize,
     pub is_serving: AtomicBool,

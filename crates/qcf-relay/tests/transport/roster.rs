@@ -11,7 +11,7 @@ use qcf_net::{
     core::{Core, Timing},
     transport::{Pooling, RelayTransport},
 };
-use qcf_protocol::{Config, EpochTransition, Network, Nonce, RelayEntry};
+use qcf_protocol::{CompactTransition, Config, EpochTransition, Network, Nonce, RelayEntry};
 
 use crate::{
     harness::{Cluster, ROUND_TRIP, SERVER_COUNT, create_query, read_records, wait_until},
@@ -44,8 +44,11 @@ async fn relay_follows_a_replacement_and_remembers_it() {
 
     // This checkpoint is authentic, but commits to the old configuration.
     let checkpoint = cluster.keys.create_heads(&Nonce([0; 32]), &create_query()).0.checkpoint;
-    *cluster.script.transitions.lock() =
-        vec![EpochTransition { checkpoint: checkpoint.clone(), config: config.clone() }];
+    *cluster.script.transitions.lock() = vec![CompactTransition::new(
+        checkpoint.clone(),
+        cluster.keys.network.get_config(),
+        &config,
+    )];
     let request_count = cluster.script.transition_request_count.load(SeqCst);
     wait_until("the relay has judged the transition", async || {
         cluster.script.transition_request_count.load(SeqCst) >= request_count + 2
@@ -55,8 +58,11 @@ async fn relay_follows_a_replacement_and_remembers_it() {
 
     let mut header = checkpoint.header;
     header.config_digest = config.compute_digest();
-    *cluster.script.transitions.lock() =
-        vec![EpochTransition { checkpoint: cluster.keys.certify(header), config }];
+    *cluster.script.transitions.lock() = vec![CompactTransition::new(
+        cluster.keys.certify(header),
+        cluster.keys.network.get_config(),
+        &config,
+    )];
     wait_until("the new server is served", async || is_served(&new_server).await).await;
     assert!(!is_served(&old_server).await);
 

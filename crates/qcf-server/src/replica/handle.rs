@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
-    AttestationProof, Change, Checkpoint, Digest, EpochTransition, FreshnessProof, Heads, LogId,
+    AttestationProof, Change, Checkpoint, CompactTransition, Digest, FreshnessProof, Heads, LogId,
     MailboxQuery, Network, Nonce, NonceProof, Page, PageRequest, Rejection, ServerIndex,
     archive::is_deleted, beacon::BeaconProof, change::readiness::ReadinessMap,
 };
@@ -165,7 +165,7 @@ impl ReplicaHandle {
     }
 
     /// Returns the transition that starts the epoch of `change`, which another change may have won.
-    pub async fn submit_change(&self, change: Box<Change>) -> Result<EpochTransition, Rejection> {
+    pub async fn submit_change(&self, change: Box<Change>) -> Result<CompactTransition, Rejection> {
         let (tip, epoch) = (self.get_serving_tip()?, change.proposal.epoch);
         if tip.network.get_transition(epoch).is_none() {
             let is_valid = !change.is_legacy()

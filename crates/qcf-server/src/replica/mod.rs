@@ -226,11 +226,9 @@ impl<E: Runtime> Replica<E> {
             wall_clock,
             peer_sender,
         } = config;
-        for transition in keys.load_transitions()? {
-            network
-                .add_transition(transition)
-                .context("key_directory belongs to another network")?;
-        }
+        network
+            .restore_transitions(keys.load_transitions()?)
+            .context("key_directory belongs to another network")?;
         let (
             disk,
             Recovered {

@@ -218,7 +218,7 @@ async fn heal_quorum(cluster: &mut Cluster) -> u64 {
                 .lock()
                 .transitions
                 .iter()
-                .any(|transition| transition.config.roster.version > 0)
+                .any(|transition| transition.delta.changes_roster())
     };
     if !members[..quorum].iter().any(knows_new_roster) {
         members.retain(|&server| server != spare);

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use qcf_consensus::{Channel, votes::encode_certificate};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
-    Address, Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, LogId, PageRequest,
-    Parameters, VoteSubject, attestation::Statement, constants::MAX_BLOCK_RECORD_COUNT,
+    Address, Block, Body, Change, Checkpoint, CompactTransition, Digest, Header, LogId,
+    PageRequest, Parameters, VoteSubject, attestation::Statement,
+    constants::MAX_BLOCK_RECORD_COUNT,
 };
 use qcf_server::replica::messages::{
     PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage,
@@ -190,10 +191,13 @@ pub fn create_costly_status(cluster: &Cluster, address_size: usize) -> Option<Bo
     let (mut checkpoint, mut config) =
         (cluster.find_latest_checkpoint()?, cluster.network.get_config().clone());
     config.epoch += 1;
-    add_addresses(&mut config.parameters, address_size);
+    // Desks are the only addresses that the decoder of a transition parses.
+    let desk_count = address_size / (4 + create_costly_address(0).as_str().len());
+    config.parameters.layouts[0].desks = (0..desk_count).map(create_costly_address).collect();
     checkpoint.header.config_digest = config.compute_digest();
     let epoch = config.epoch;
-    let transition = Some(EpochTransition { checkpoint, config });
+    let transition =
+        Some(CompactTransition::new(checkpoint, cluster.network.get_config(), &config));
     Some(Box::new(PeerStatus {
         stalled_height: None,
         epoch,
@@ -206,9 +210,13 @@ pub fn create_costly_status(cluster: &Cluster, address_size: usize) -> Option<Bo
 
 /// The domain needs Punycode, which is the slowest to check.
 fn add_addresses(parameters: &mut Parameters, size: usize) {
-    let domain = vec!["\u{4e00}\u{4e8c}\u{4e09}\u{56db}\u{4e94}".repeat(5); 4].join(".");
-    let address = Address::parse(&format!("a@{domain}")).unwrap();
+    let address = create_costly_address(0);
     parameters.intake_addresses = vec![address.clone(); size / (4 + address.as_str().len())];
+}
+
+fn create_costly_address(index: usize) -> Address {
+    let domain = vec!["\u{4e00}\u{4e8c}\u{4e09}\u{56db}\u{4e94}".repeat(5); 4].join(".");
+    Address::parse(&format!("{index:04x}@{domain}")).unwrap()
 }
 
 fn create_forged_change(cluster: &mut Cluster) -> Box<Change> {

@@ -69,7 +69,7 @@ pub async fn check_change_relays(core: &Core, change: &Change) -> Result<()> {
 
 /// Returns the configuration of the epoch of `change`, if `core` knows that it has started.
 fn find_outcome(core: &Core, change: &Change) -> Option<Config> {
-    core.get_network().get_config_at(change.proposal.epoch).ok().cloned()
+    core.get_network().build_config(change.proposal.epoch).ok()
 }
 
 /// Fails unless each of the `proposed` relays that the network does not list yet answers with its key,
@@ -175,8 +175,8 @@ fn check_outcome(
     change: &Change,
 ) -> Result<Option<Config>, SubmitError> {
     let network = checkpoint.get_network();
-    if let Ok(config) = network.get_config_at(change.proposal.epoch) {
-        return Ok(Some(config.clone()));
+    if let Ok(config) = network.build_config(change.proposal.epoch) {
+        return Ok(Some(config));
     }
     let result = change.proposal.check_time(network, checkpoint.get_time_ms());
     result.map(|()| None).map_err(|error| SubmitError::Refused(describe_lateness(network, &error)))

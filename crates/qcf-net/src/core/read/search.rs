@@ -80,6 +80,6 @@ fn select_log(network: &Network, log: LogId) -> MailboxSelector {
         &log.mailbox.unbounded_shl(32 - u32::from(layout.mailbox_bits)).to_be_bytes(),
     );
     let address =
-        layout.desks.first().filter(|_| log.mailbox == layout.get_desk_mailbox()).cloned();
+        layout.desks.iter().next().filter(|_| log.mailbox == layout.get_desk_mailbox()).cloned();
     MailboxSelector { hash, address, is_for_archives: false }
 }

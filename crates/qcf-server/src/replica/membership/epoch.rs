@@ -63,10 +63,10 @@ impl Epoch {
     /// Returns the members of the latest earlier roster that are not in this one.
     pub fn list_replaced_servers(&self) -> Vec<PeerKey> {
         let version = self.network.get_config().roster.version;
-        let mut configs =
-            (0..self.number).rev().filter_map(|epoch| self.network.get_config_at(epoch).ok());
-        let previous = configs.find(|config| config.roster.version != version);
-        let members = previous.into_iter().flat_map(|config| &config.roster.members);
+        let mut rosters =
+            (0..self.number).rev().filter_map(|epoch| self.network.get_roster(epoch).ok());
+        let previous = rosters.find(|roster| roster.version != version);
+        let members = previous.into_iter().flat_map(|roster| &roster.members);
         let keys = members.map(|member| member.descriptor.identity_key);
         keys.filter(|key| !self.indexes.contains_key(key)).collect()
     }

@@ -31,14 +31,11 @@ impl UnfinishedEpoch {
         let Some(transition) = epoch.network.get_transition(epoch.number) else { return Ok(None) };
         let header = &transition.checkpoint.header;
         if header.height > ledger.height + MAX_FETCHED_BLOCK_COUNT
-            || epoch.network.get_config_at(header.epoch)?.compute_digest() != ledger.config_digest
+            || epoch.network.get_config_digest(header.epoch)? != ledger.config_digest
         {
             return Ok(None);
         }
-        let mut network = Network::new(epoch.network.get_genesis().clone(), Vec::new())?;
-        for earlier in epoch.network.list_transitions().into_iter().take(header.epoch as usize) {
-            network.add_transition(earlier)?;
-        }
+        let network = epoch.network.truncate(header.epoch)?;
         Ok(Some(Self { network: network.into(), checkpoint: transition.checkpoint }))
     }
 }

@@ -4,7 +4,7 @@ use anyhow::Context;
 use qcf_ceremony::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_io::files::{sync_parent, write_atomically};
-use qcf_protocol::{Config, EpochTransition, Network, Roster};
+use qcf_protocol::{CompactTransition, Config, Network, Roster};
 
 /// In the vote journal's directory. It holds a height in decimal, and [`MARKED_SUFFIX`] if that applies.
 const LOSS_HEIGHT_NAME: &str = "loss-height";
@@ -33,7 +33,7 @@ pub trait KeySource: Send + Sync + 'static {
         time_ms: u64,
     ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>>;
 
-    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>>;
+    fn load_transitions(&self) -> anyhow::Result<Vec<CompactTransition>>;
 
     /// Keeps the transitions of `network`, so that a server that loses its data still knows its peers.
     /// It never replaces more transitions with fewer.
@@ -76,7 +76,7 @@ impl KeySource for KeyDirectory {
         }
     }
 
-    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>> {
+    fn load_transitions(&self) -> anyhow::Result<Vec<CompactTransition>> {
         match Self::load_transitions(self) {
             // The snapshot and the peers have them too, and the first snapshot saves them again.
             Err(error @ qcf_ceremony::Error::InvalidFile { .. }) => {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use qcf_crypto::meter;
-use qcf_protocol::{Config, EpochTransition};
+use qcf_protocol::CompactTransition;
 
 /// Receiving, decrypting and queueing one message, and the step of the event loop that takes it.
 const MESSAGE_COST: Duration = Duration::from_micros(8);
@@ -48,13 +48,6 @@ pub fn record_disk_reads(page_count: usize, size: usize) {
 }
 
 /// Each of its strings is an allocation.
-pub fn record_transition_copy(transition: &EpochTransition) {
-    let Config { parameters, roster, slot_history, .. } = &transition.config;
-    let desk_count: usize = parameters.layouts.iter().map(|layout| layout.desks.len()).sum();
-    let string_count = desk_count
-        + parameters.intake_addresses.len()
-        + parameters.dkim_domains.len()
-        + 2 * (parameters.mixes.len() + slot_history.draining_mixes.len())
-        + 4 * roster.members.len();
-    record_table_accesses(string_count);
+pub fn record_transition_copy(transition: &CompactTransition) {
+    record_table_accesses(transition.delta.count_entries());
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use qcf_consensus::{Channel, PeerKey};
 use qcf_protocol::{
-    Change, Checkpoint, Digest, EpochTransition, Network, VerifyError, change::readiness::Readiness,
+    Change, Checkpoint, CompactTransition, Digest, Network, VerifyError,
+    change::readiness::Readiness,
 };
 
 use super::{
@@ -223,9 +224,9 @@ fn verify_status(
     })))
 }
 
-fn extend_network(network: &Network, transition: EpochTransition) -> Result<Network, Violation> {
+fn extend_network(network: &Network, transition: CompactTransition) -> Result<Network, Violation> {
     let mut next = network.clone();
-    if transition.config.epoch != network.get_config().epoch + 1
+    if transition.get_epoch() != network.get_config().epoch + 1
         || next.add_transition(transition).is_err()
     {
         return Err(Violation::ForgedTransition);

@@ -1,7 +1,7 @@
 //! What replicas send each other outside the engine. Each channel has one message type.
 //!
 //! Decoding refuses a list that is longer than an honest server sends. Only a [`Change`] and a
-//! [`EpochTransition`] hold addresses, whose decoding is costly, and a message holds one of them at most.
+//! [`CompactTransition`] hold addresses, whose decoding is costly, and a message holds one of them at most.
 
 use std::{
     io::{self, Read},
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
 use qcf_crypto::{ed25519::Signature, multisig};
 use qcf_protocol::{
-    Block, Body, Change, Checkpoint, Digest, EpochTransition, Header, Page, PageRequest,
+    Block, Body, Change, Checkpoint, CompactTransition, Digest, Header, Page, PageRequest,
     RecordGroup, Submission,
     attestation::Statement,
     change::readiness::Readiness,
@@ -157,7 +157,7 @@ pub struct PeerStatus {
     /// The committed height, if the peer is fenced or takes the network for stalled.
     pub stalled_height: Option<u64>,
     /// The transition that follows the epoch in the query.
-    pub transition: Option<EpochTransition>,
+    pub transition: Option<CompactTransition>,
     /// The latest votes that the asking server sent.
     #[borsh(deserialize_with = "read_list::<_, _, MAX_HELD_VOTE_COUNT>")]
     pub held_votes: Vec<Vec<u8>>,

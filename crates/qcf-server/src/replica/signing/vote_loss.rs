@@ -142,7 +142,7 @@ impl<E: Runtime> Replica<E> {
     fn find_lost_view_of_previous_epoch(&self, journal: &JournalState) -> Option<u64> {
         let opened_view = journal.previous_opened_view?;
         let Checkpoint { header, certificate } = self.finalizer.get_checkpoint()?;
-        let roster = &self.epoch.network.get_config_at(header.epoch).ok()?.roster;
+        let roster = self.epoch.network.get_roster(header.epoch).ok()?;
         let is_lost = header.epoch + 1 == self.epoch.number
             && certificate.signers.contains(roster.find_index(&self.identity_key)?)
             && certificate.view > opened_view;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound};
 use qcf_crypto::{ed25519::PublicKey, work::Work};
 use qcf_protocol::{
-    Address, Block, Body, EpochTransition, Parameters, RecordGroup, ServerIndex, Submission,
+    Address, Block, Body, CompactTransition, Parameters, RecordGroup, ServerIndex, Submission,
     constants::MAX_GROUP_RECORD_COUNT, pass::get_block_quota,
 };
 
@@ -44,7 +44,8 @@ fn encode_costly_status(fixture: &Fixture, id: u64) -> Bytes {
     let mut config = fixture.test.network.get_config().clone();
     config.parameters = create_costly_parameters(fixture);
     let checkpoint = fixture.test.certify(fixture.build_branch(1)[0].block.header.clone());
-    let transition = Some(EpochTransition { checkpoint, config });
+    let transition =
+        Some(CompactTransition::new(checkpoint, fixture.test.network.get_config(), &config));
     let status = PeerStatus {
         stalled_height: None,
         epoch: 0,

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use qcf_consensus::{Channel, EngineEvent};
 use qcf_crypto::ed25519::Signature;
 use qcf_protocol::{
-    Address, Block, Body, Change, Checkpoint, Config, Digest, EpochTransition, Header, LogId,
-    Nonce, Page, PageRequest, Parameters, RecordGroup, ServerIndex, Submission,
+    Address, Block, Body, Change, Checkpoint, CompactTransition, Config, Digest, Header, Layout,
+    LogId, Nonce, Page, PageRequest, Parameters, RecordGroup, ServerIndex, Submission,
     attestation::Statement,
     change::readiness::{MemberState, Readiness},
     codec,
@@ -107,10 +107,12 @@ fn the_largest_message_of_each_kind_fits_its_lane() {
 
 /// Commits a change of the largest size, and then blocks that fill a response. Returns the last.
 async fn commit_largest_blocks(harness: &mut Harness) -> Arc<Executed> {
-    let intake_addresses = vec![Address::parse("a@b.c").unwrap(); (MAX_CHANGE_SIZE - 3000) / 9];
-    let mut executed = harness
-        .fixture
-        .build_last_block(Parameters { intake_addresses, ..harness.fixture.get_parameters() });
+    // A transition's copy allocates each desk.
+    let create_desk = |index| Address::parse(&format!("{index:04x}@b.c")).unwrap();
+    let desks = (0..(MAX_CHANGE_SIZE - 3000) / 12).map(create_desk).collect();
+    let mut parameters = harness.fixture.get_parameters();
+    parameters.layouts.push(Layout { first_period: 9, mailbox_bits: MAX_MAILBOX_BITS, desks });
+    let mut executed = harness.fixture.build_last_block(parameters);
     harness.commit_block(&executed).await;
     harness.replica.fence.lift_for_new_epoch();
     harness.replica.reconcile_engine();
@@ -128,7 +130,7 @@ async fn commit_largest_blocks(harness: &mut Harness) -> Arc<Executed> {
 fn create_costly_parameters(fixture: &Fixture, size: usize) -> Parameters {
     let address = Address::parse(&format!("{}@b.c", "é".repeat(32))).unwrap();
     let intake_addresses = vec![address.clone(); size / codec::encode(&address).len()];
-    Parameters { intake_addresses, ..fixture.get_parameters() }
+    Parameters { intake_addresses, ..fixture.test.network.get_genesis().config.parameters.clone() }
 }
 
 /// Finds the kinds by trying the tag bytes, so that a new one cannot be left out.
@@ -375,14 +377,13 @@ impl Scenario<'_> {
                     parameters,
                     ..self.harness.fixture.test.network.get_config().clone()
                 };
-                let transition = Some(EpochTransition {
-                    checkpoint: self
-                        .harness
-                        .fixture
-                        .test
-                        .certify(self.committed.block.header.clone()),
-                    config,
-                });
+                let test = &self.harness.fixture.test;
+                let header = Header { epoch: 1, ..self.committed.block.header.clone() };
+                let transition = Some(CompactTransition::new(
+                    test.certify(header),
+                    test.network.get_config(),
+                    &config,
+                ));
                 let status = PeerStatus {
                     stalled_height: None,
                     epoch: 2,

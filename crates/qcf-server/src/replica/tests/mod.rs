@@ -18,7 +18,7 @@ use qcf_crypto::{
     ed25519::SigningKey,
     meter::{self, Meter},
 };
-use qcf_protocol::{Config, EpochTransition, Network, Roster, ServerIndex};
+use qcf_protocol::{CompactTransition, Config, Network, Roster, ServerIndex};
 use tempfile::TempDir;
 
 use super::{
@@ -189,7 +189,7 @@ impl KeySource for FixedKeys {
         Ok(())
     }
 
-    fn load_transitions(&self) -> anyhow::Result<Vec<EpochTransition>> {
+    fn load_transitions(&self) -> anyhow::Result<Vec<CompactTransition>> {
         Ok(Vec::new())
     }
 

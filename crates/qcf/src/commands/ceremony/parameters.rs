@@ -116,7 +116,9 @@ impl ParameterArguments {
         let start = start.inspect_err(|&index| layouts.insert(index, inherited));
         for layout in &mut layouts[start.unwrap_or_else(|index| index)..] {
             layout.mailbox_bits = self.mailbox_bits.unwrap_or(layout.mailbox_bits);
-            edit_set(&mut layout.desks, &self.desk, &self.remove_desk, Address::as_str)?;
+            let mut desks = layout.desks.iter().cloned().collect();
+            edit_set(&mut desks, &self.desk, &self.remove_desk, Address::as_str)?;
+            layout.desks = desks.into_iter().collect();
         }
         Ok(())
     }

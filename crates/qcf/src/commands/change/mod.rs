@@ -216,14 +216,7 @@ fn abandon_reshare(path: &Path, config_file: &Path) -> CommandResult {
 
 /// Returns `network` without `epoch` and the later ones, which is what a change to `epoch` verifies against.
 fn truncate_network(network: &Network, epoch: u64) -> anyhow::Result<Network> {
-    if network.get_config().epoch < epoch {
-        return Ok(network.clone());
-    }
-    let mut earlier = Network::new(network.get_genesis().clone(), network.get_relays().to_vec())?;
-    for transition in network.list_transitions().into_iter().filter(|it| it.config.epoch < epoch) {
-        earlier.add_transition(transition)?;
-    }
-    Ok(earlier)
+    Ok(network.truncate(epoch.saturating_sub(1).min(network.get_config().epoch))?)
 }
 
 fn submit_file(

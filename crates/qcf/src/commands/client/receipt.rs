@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use clap::Subcommand;
 use qcf_client::{InputError, Network, Receipt};
-use qcf_protocol::{ReceiptFile, constants::MAX_FILE_SIZE};
+use qcf_protocol::ReceiptFile;
 use serde_json::json;
 
 use super::context::{ClientArguments, ProfileArguments, convert_error};
@@ -78,7 +78,7 @@ fn verify_file(path: &Path, network: &Network) -> CommandResult {
         })
         .with_context(|| format!("cannot read the receipt {}", path.display()))
         .or_bad_input()?;
-    let receipt = qcf_io::files::read_bytes(file, MAX_FILE_SIZE)
+    let receipt = qcf_io::files::read_receipt_file(file)
         .map_err(anyhow::Error::from)
         .and_then(|bytes| Ok(ReceiptFile::decode(&bytes)?.verify(network)?));
     match receipt {

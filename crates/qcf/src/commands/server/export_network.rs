@@ -100,8 +100,8 @@ pub(super) fn load_latest_network(config: &ServerConfig) -> Result<Network> {
     let mut network = load_network(&config.network_file)?;
     let keys = KeyDirectory::open(&config.key_directory)
         .context("cannot open key_directory, which holds the changes since network_file")?;
-    for transition in keys.load_intact_transitions()? {
-        network.add_transition(transition).context("key_directory belongs to another network")?;
-    }
+    network
+        .restore_transitions(keys.load_intact_transitions()?)
+        .context("key_directory belongs to another network")?;
     Ok(network)
 }

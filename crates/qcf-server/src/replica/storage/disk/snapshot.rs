@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{Digest, EpochTransition, Network, codec::encode};
+use qcf_protocol::{
+    CompactTransition, Digest, EpochTransition, Network, Transition, codec::encode,
+};
 use qcf_store::Store;
 
 use super::{IndexLog, Recovered, has_deleted_period, is_corrupt, read_state, split_version};
@@ -13,13 +15,13 @@ use crate::{
     replica::Tip,
 };
 
-/// The first byte. Version 1 ends before the [`DerivedState`].
-const VERSION: u8 = 2;
+/// The first byte. Version 1 ends before the [`DerivedState`]. Versions 1 and 2 hold whole configurations.
+const VERSION: u8 = 3;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Snapshot {
+struct Snapshot<T> {
     network_id: Digest,
-    transitions: Vec<EpochTransition>,
+    transitions: Vec<T>,
     summary: Summary,
 }
 
@@ -62,7 +64,7 @@ pub fn recover_snapshot(
     let (Snapshot { network_id, transitions, summary }, derived) = decode_snapshot(metadata)?;
     let network = &mut recovered.network;
     ensure!(network_id == *network.get_id(), "the data belongs to network {network_id}");
-    transitions.into_iter().try_for_each(|transition| network.add_transition(transition))?;
+    network.restore_transitions(transitions)?;
     summary.verify(network)?;
     let header = &summary.checkpoint.header;
     let cutoff_ms = network.get_schedule().get_expiry_cutoff_ms(header.time_ms);
@@ -97,9 +99,24 @@ pub(super) fn decode_network_id(metadata: &[u8]) -> anyhow::Result<qcf_crypto::D
     Ok(decode_snapshot(metadata)?.0.network_id)
 }
 
-fn decode_snapshot(metadata: &[u8]) -> anyhow::Result<(Snapshot, Option<DerivedState>)> {
-    Ok(match split_version(metadata, VERSION)? {
-        (1, content) => (borsh::from_slice(content)?, None),
-        (_, content) => borsh::from_slice(content).map(|(first, last)| (first, Some(last)))?,
+fn decode_snapshot(
+    metadata: &[u8],
+) -> anyhow::Result<(Snapshot<Transition>, Option<DerivedState>)> {
+    let (version, mut content) = split_version(metadata, VERSION)?;
+    let snapshot = match version {
+        1 | 2 => read_snapshot::<EpochTransition>(&mut content)?,
+        _ => read_snapshot::<CompactTransition>(&mut content)?,
+    };
+    Ok((snapshot, (version > 1).then(|| borsh::from_slice(content)).transpose()?))
+}
+
+fn read_snapshot<T: BorshDeserialize + Into<Transition>>(
+    content: &mut &[u8],
+) -> anyhow::Result<Snapshot<Transition>> {
+    let Snapshot::<T> { network_id, transitions, summary } = Snapshot::deserialize(content)?;
+    Ok(Snapshot {
+        network_id,
+        transitions: transitions.into_iter().map(T::into).collect(),
+        summary,
     })
 }

@@ -1,5 +1,10 @@
 //! What a party knows of a network: its genesis, every configuration since, and its relays.
 
+mod chain;
+mod delta;
+mod file;
+mod transition;
+
 use std::{
     collections::HashSet,
     io::{self, Read, Write},
@@ -15,21 +20,22 @@ use qcf_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::{
+    delta::ConfigDelta,
+    file::NetworkFile,
+    transition::{CompactTransition, EpochTransition, Transition},
+};
 use crate::{
-    Address, Checkpoint, FormatError, MailboxSelector, Parameters, Roster, Schedule, Signers,
-    SlotHistory, VerifyError,
-    codec::{parse_toml_of_versions, read_value, to_malformed},
+    Address, Layout, MailboxSelector, Parameters, Roster, Schedule, Signers, SlotHistory,
+    VerifyError,
+    codec::read_value,
     constants::{
         MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_PERIOD_MS, MIN_SERVER_COUNT, SLOT_LIFETIME_MS,
     },
     endpoint::require_endpoint,
-    error::{Field, require, require_digest, require_equal, require_range},
+    error::{Field, require, require_equal, require_range},
     slot::SlotTable,
 };
-
-/// Of a file whose parameters all have version 1.
-const LEGACY_FILE_VERSION: u32 = 1;
-const NETWORK_FILE_VERSION: u32 = 2;
 
 /// The roster and parameters of one epoch. Every change starts a new epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,15 +59,6 @@ pub struct Genesis {
     pub config: Config,
 }
 
-/// One transition of the chain of changes: a configuration, and the last checkpoint of the epoch before
-/// it, which commits to it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EpochTransition {
-    pub checkpoint: Checkpoint,
-    pub config: Config,
-}
-
 /// A relay. It is trusted only not to collude with a server, so it is no part of the network id.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,6 +75,8 @@ pub struct Network {
     id: Digest,
     genesis: Arc<Genesis>,
     master_public_key: MasterPublicKey,
+    /// The latest configuration. An earlier one exists only as a delta and the fields of [`Epoch`].
+    config: Arc<Config>,
     epochs: Vec<Arc<Epoch>>,
     relays: Vec<RelayEntry>,
     file_relays: Arc<[RelayEntry]>,
@@ -85,30 +84,27 @@ pub struct Network {
     file_epoch: u64,
 }
 
+/// What outlives an epoch. Its memory follows the size of the change that started it.
 #[derive(Debug)]
 struct Epoch {
-    config: Config,
-    slot_table: SlotTable,
-    /// The checkpoint of the transition; epoch 0 has none.
-    checkpoint: Option<Checkpoint>,
-    /// Shared with the epoch before, if that has the same roster.
-    signing_keys: Arc<OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>>,
+    number: u64,
+    config_digest: Digest,
+    /// Epoch 0 has none.
+    transition: Option<CompactTransition>,
+    roster: Arc<EpochRoster>,
+    layouts: Vec<Layout>,
+    slot_table: Arc<SlotTable>,
+    /// The longest slot of this epoch and of all before it.
+    max_slot_s: u32,
     /// The digests of the valid rosters that changes of this epoch have named. Each took a quorum of
     /// approvals and a whole ceremony, so no sender can grow the set.
     valid_next_rosters: Mutex<HashSet<Digest>>,
 }
 
-/// A network file that is parsed and not yet verified.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NetworkFile {
-    version: u32,
-    network_id: Digest,
-    #[serde(default)]
-    relays: Vec<RelayEntry>,
-    genesis: Genesis,
-    #[serde(default)]
-    links: Vec<EpochTransition>,
+#[derive(Debug)]
+struct EpochRoster {
+    roster: Roster,
+    signing_keys: OnceLock<Result<Vec<multisig::PublicKey>, CryptoError>>,
 }
 
 impl RelayEntry {
@@ -145,42 +141,6 @@ impl BorshDeserialize for Config {
     }
 }
 
-impl NetworkFile {
-    pub fn parse(text: &str) -> Result<Self, FormatError> {
-        parse_toml_of_versions(text, &[LEGACY_FILE_VERSION, NETWORK_FILE_VERSION])
-    }
-
-    pub fn get_claimed_id(&self) -> &Digest {
-        &self.network_id
-    }
-
-    /// `trusted_transitions` must be [`Network::list_transitions`] of a network with the claimed id, as the caller
-    /// has stored them. They are added without a check of their signatures, which takes a phone about
-    /// 20 ms for each transition.
-    pub fn verify(self, trusted_transitions: Vec<EpochTransition>) -> Result<Network, FormatError> {
-        let mut network = Network::new(self.genesis, self.relays).map_err(to_malformed)?;
-        if network.id != self.network_id {
-            return Err(to_malformed("the genesis does not hash to network_id"));
-        }
-        network.file_epoch = self.links.last().map_or(0, |transition| transition.config.epoch);
-        for transition in trusted_transitions {
-            network
-                .push_epoch(transition.config, Some(transition.checkpoint))
-                .map_err(to_malformed)?;
-        }
-        for transition in self.links {
-            let epoch = transition.config.epoch;
-            if network.get_config_at(epoch).is_ok_and(|known| *known != transition.config) {
-                return Err(to_malformed(format!(
-                    "epoch {epoch} differs from its verified configuration"
-                )));
-            }
-            network.add_transition(transition).map_err(to_malformed)?;
-        }
-        Ok(network)
-    }
-}
-
 impl Network {
     /// Trusts `genesis`, and checks only what later code relies on. Its founders ran
     /// [`Roster::validate`].
@@ -189,63 +149,22 @@ impl Network {
         require_range(Field::PeriodLength, genesis.schedule.period_ms, MIN_PERIOD_MS..=u64::MAX)?;
         let master_key_bytes =
             genesis.config.roster.polynomial.first().ok_or(VerifyError::EmptyPolynomial)?;
+        let config = Arc::new(genesis.config.clone());
         let mut network = Self {
             id: hash_labeled("qcf-v1-genesis", &genesis),
             master_public_key: MasterPublicKey::decode(master_key_bytes)?,
             genesis: Arc::new(genesis),
+            config: config.clone(),
             epochs: Vec::new(),
             file_relays: relays.as_slice().into(),
             relays,
             file_epoch: 0,
         };
-        network.push_epoch(network.genesis.config.clone(), None)?;
+        require_equal(Field::Epoch, config.epoch, 0)?;
+        network.check_config(&config)?;
+        let epoch = Epoch::new(network.get_schedule(), &config, config.compute_digest(), None);
+        network.epochs.push(Arc::new(epoch));
         Ok(network)
-    }
-
-    /// Reads a network file.
-    pub fn parse(text: &str) -> Result<Self, FormatError> {
-        NetworkFile::parse(text)?.verify(Vec::new())
-    }
-
-    /// Returns the text of the network file.
-    pub fn to_toml(&self) -> String {
-        let is_legacy = self.get_config().parameters.is_legacy();
-        let file = NetworkFile {
-            version: if is_legacy { LEGACY_FILE_VERSION } else { NETWORK_FILE_VERSION },
-            network_id: self.id,
-            relays: self.relays.clone(),
-            genesis: Genesis::clone(&self.genesis),
-            links: self.list_transitions(),
-        };
-        toml::to_string(&file).expect("every field has a TOML form")
-    }
-
-    /// Verifies and adds the transition to the next epoch. A transition to a known epoch changes nothing.
-    pub fn add_transition(&mut self, transition: EpochTransition) -> Result<(), VerifyError> {
-        if transition.config.epoch <= self.get_config().epoch {
-            return Ok(());
-        }
-        let header = transition.checkpoint.clone().verify(self)?.get_header().clone();
-        require_equal(Field::HeaderEpoch, header.epoch, self.get_config().epoch)?;
-        require_digest(
-            Field::ConfigDigest,
-            transition.config.compute_digest(),
-            header.config_digest,
-        )?;
-        self.push_epoch(transition.config, Some(transition.checkpoint))
-    }
-
-    /// Returns the transition that starts `epoch`.
-    pub fn get_transition(&self, epoch: u64) -> Option<EpochTransition> {
-        let epoch = self.get_epoch(epoch).ok()?;
-        Some(EpochTransition {
-            checkpoint: epoch.checkpoint.clone()?,
-            config: epoch.config.clone(),
-        })
-    }
-
-    pub fn list_transitions(&self) -> Vec<EpochTransition> {
-        (1..self.epochs.len() as u64).filter_map(|epoch| self.get_transition(epoch)).collect()
     }
 
     pub fn get_id(&self) -> &Digest {
@@ -277,37 +196,43 @@ impl Network {
 
     /// Returns the latest known configuration.
     pub fn get_config(&self) -> &Config {
-        &self.epochs[self.epochs.len() - 1].config
+        &self.config
     }
 
-    pub fn get_config_at(&self, epoch: u64) -> Result<&Config, VerifyError> {
-        Ok(&self.get_epoch(epoch)?.config)
+    pub fn get_config_digest(&self, epoch: u64) -> Result<Digest, VerifyError> {
+        Ok(self.get_epoch(epoch)?.config_digest)
+    }
+
+    pub fn get_roster(&self, epoch: u64) -> Result<&Roster, VerifyError> {
+        Ok(&self.get_epoch(epoch)?.roster.roster)
     }
 
     /// Returns how far the expiry of a record of any known epoch may lie ahead of its block's time.
     pub fn get_max_record_lifetime_ms(&self) -> u64 {
-        let slot_s = self.epochs.iter().map(|epoch| epoch.config.parameters.slot_s).max();
-        match slot_s.filter(|_| !self.get_config().parameters.is_legacy()) {
-            Some(slot_s) => SLOT_LIFETIME_MS + u64::from(slot_s) * 1000,
-            None => self.get_schedule().get_max_lifetime_ms(),
+        match self.config.parameters.is_legacy() {
+            true => self.get_schedule().get_max_lifetime_ms(),
+            false => SLOT_LIFETIME_MS + u64::from(self.get_latest_epoch().max_slot_s) * 1000,
         }
+    }
+
+    pub(crate) fn get_layouts(&self, epoch: u64) -> Result<&[Layout], VerifyError> {
+        Ok(&self.get_epoch(epoch)?.layouts)
     }
 
     pub(crate) fn list_slot_tables(
         &self,
-    ) -> impl DoubleEndedIterator<Item = (&Config, &SlotTable)> {
-        self.epochs.iter().map(|epoch| (&epoch.config, &epoch.slot_table))
+    ) -> impl DoubleEndedIterator<Item = (&[Layout], &SlotTable)> {
+        self.epochs.iter().map(|epoch| (&*epoch.layouts, &*epoch.slot_table))
     }
 
-    /// Returns each configuration with the time of the block before its epoch, or 0.
-    pub(crate) fn list_epoch_starts(&self) -> impl DoubleEndedIterator<Item = (u64, &Config)> {
-        self.epochs
-            .iter()
-            .map(|it| (it.checkpoint.as_ref().map_or(0, |it| it.header.time_ms), &it.config))
+    /// Returns the layouts of each epoch with the time of the block before it, or 0.
+    pub(crate) fn list_epoch_starts(&self) -> impl DoubleEndedIterator<Item = (u64, &[Layout])> {
+        (self.epochs.iter())
+            .map(|it| (it.get_checkpoint().map_or(0, |it| it.header.time_ms), &*it.layouts))
     }
 
     pub(crate) fn get_slot_table(&self) -> &SlotTable {
-        &self.epochs[self.epochs.len() - 1].slot_table
+        &self.get_latest_epoch().slot_table
     }
 
     /// Returns the IBE identity of `address` in `period`.
@@ -332,11 +257,10 @@ impl Network {
 
     /// Returns the signing keys of the roster of `epoch`, by index. They are decoded once.
     pub fn get_signing_keys(&self, epoch: u64) -> Result<&[multisig::PublicKey], VerifyError> {
-        let epoch = self.get_epoch(epoch)?;
-        let decode_keys = || {
-            epoch.config.roster.members.iter().map(|member| member.signing_key.decode()).collect()
-        };
-        Ok(epoch.signing_keys.get_or_init(decode_keys).as_ref().map_err(|error| *error)?)
+        let EpochRoster { roster, signing_keys } = &*self.get_epoch(epoch)?.roster;
+        let decode_keys =
+            || roster.members.iter().map(|member| member.signing_key.decode()).collect();
+        Ok(signing_keys.get_or_init(decode_keys).as_ref().map_err(|error| *error)?)
     }
 
     /// Verifies that `signers` are a quorum of the roster of `epoch` and all signed `message`.
@@ -374,8 +298,7 @@ impl Network {
 
     /// Checks only the number of `signers`.
     pub(crate) fn check_quorum(&self, epoch: u64, signers: Signers) -> Result<(), VerifyError> {
-        let (count, required) =
-            (signers.get_count(), self.get_config_at(epoch)?.roster.get_quorum());
+        let (count, required) = (signers.get_count(), self.get_roster(epoch)?.get_quorum());
         if count < required {
             return Err(VerifyError::TooFewSigners { count, required });
         }
@@ -384,8 +307,13 @@ impl Network {
 
     /// Checks what a client checks of the configuration that follows the latest known one.
     pub(crate) fn check_next_config(&self, config: &Config) -> Result<(), VerifyError> {
+        require_equal(Field::Epoch, config.epoch, self.config.epoch + 1)?;
+        self.check_config(config)
+    }
+
+    /// Like [`Self::check_next_config`], whatever the epoch of `config` is.
+    fn check_config(&self, config: &Config) -> Result<(), VerifyError> {
         let roster = &config.roster;
-        require_equal(Field::Epoch, config.epoch, self.epochs.len() as u64)?;
         require_range(
             Field::ServerCount,
             roster.members.len(),
@@ -395,7 +323,7 @@ impl Network {
             roster.polynomial.first() == self.genesis.config.roster.polynomial.first(),
             VerifyError::MasterKeyChanged { epoch: config.epoch },
         )?;
-        let has_slots = self.epochs.last().is_some_and(|last| !last.config.parameters.is_legacy());
+        let has_slots = !self.config.parameters.is_legacy();
         require(
             !config.parameters.is_legacy() || (!has_slots && config.slot_history.is_empty()),
             VerifyError::LegacyAfterSlots { epoch: config.epoch },
@@ -406,7 +334,7 @@ impl Network {
 
     /// Calls [`Roster::validate`] unless `roster` has passed it in the latest epoch.
     pub(crate) fn validate_next_roster(&self, roster: &Roster) -> Result<(), VerifyError> {
-        let digests = &self.epochs[self.epochs.len() - 1].valid_next_rosters;
+        let digests = &self.get_latest_epoch().valid_next_rosters;
         let digest = roster.compute_digest();
         if !digests.lock().is_ok_and(|digests| digests.contains(&digest)) {
             roster.validate()?;
@@ -417,33 +345,12 @@ impl Network {
         Ok(())
     }
 
-    fn push_epoch(
-        &mut self,
-        config: Config,
-        checkpoint: Option<Checkpoint>,
-    ) -> Result<(), VerifyError> {
-        self.check_next_config(&config)?;
-        let relays = &config.parameters.relays;
-        if config.epoch > self.file_epoch
-            && !relays.is_empty()
-            && *relays != self.get_config().parameters.relays
-        {
-            self.relays = relays.clone();
-        }
-        let unchanged = self.epochs.last().filter(|last| last.config.roster == config.roster);
-        let signing_keys = unchanged.map(|last| last.signing_keys.clone()).unwrap_or_default();
-        self.epochs.push(Arc::new(Epoch {
-            slot_table: SlotTable::new(self.get_schedule(), &config),
-            config,
-            checkpoint,
-            signing_keys,
-            valid_next_rosters: Mutex::default(),
-        }));
-        Ok(())
+    fn get_epoch(&self, epoch: u64) -> Result<&Epoch, VerifyError> {
+        let index = self.epochs.binary_search_by_key(&epoch, |it| it.number);
+        index.map(|index| &*self.epochs[index]).map_err(|_| VerifyError::UnknownEpoch(epoch))
     }
 
-    fn get_epoch(&self, epoch: u64) -> Result<&Epoch, VerifyError> {
-        let known = usize::try_from(epoch).ok().and_then(|index| self.epochs.get(index));
-        known.map(Arc::as_ref).ok_or(VerifyError::UnknownEpoch(epoch))
+    fn get_latest_epoch(&self) -> &Epoch {
+        &self.epochs[self.epochs.len() - 1]
     }
 }
