@@ -5,11 +5,18 @@
 //! stores: its user declares [entries](Entry) and a [`Schema`].
 
 mod blocks;
+mod byte_lock;
 mod cipher;
+mod connection;
+mod creation;
 mod database;
+mod database_file;
+mod deferred;
 mod directory_lock;
 mod disk_error;
 mod error;
+mod journal;
+mod lock_wait;
 mod manifest;
 mod packed_table;
 mod passphrase;
@@ -21,17 +28,21 @@ mod storage;
 #[cfg(test)]
 mod tests;
 mod transaction;
+mod unlocked_read;
 mod wipe;
 
 pub use self::{
     blocks::{BLOCK_SIZE, Blob, BlockKind},
     cipher::{ProfileSecret, hash_passphrase},
-    database::{FILE_NAME, StorageResult},
+    database::StorageResult,
+    database_file::{DatabaseFile, FILE_NAME},
+    deferred::decode_change,
     directory_lock::DirectoryLock,
     error::{ProfileError, ProfileErrorKind},
+    lock_wait::LockCancellation,
     passphrase::{PassphraseCharacterError, check_new_passphrase},
     reencryption::SecretChange,
-    schema::{Schema, TransactionGuard},
+    schema::Schema,
     storage::Storage,
     transaction::{Entry, Transaction, describe_damage, encode},
 };

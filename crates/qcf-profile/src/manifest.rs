@@ -10,7 +10,7 @@ use std::{
 };
 
 use hashlink::LinkedHashMap;
-use rusqlite::{OptionalExtension, params};
+use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::{
     ProfileErrorKind, StorageResult, Transaction,
@@ -24,7 +24,7 @@ const MANIFEST_TABLE: &str = "manifest";
 /// The keyed hash of a row's table and key.
 pub type RowIndex = [u8; 32];
 /// The start of a row's random nonce, which differs after every write.
-type RowVersion = [u8; 8];
+pub(crate) type RowVersion = [u8; 8];
 type StoredManifest = Vec<(String, Vec<(RowIndex, RowVersion)>)>;
 
 #[derive(Default)]
@@ -32,6 +32,8 @@ pub(crate) struct Manifest {
     /// The rows of each table, in the order of first insertion.
     tables: BTreeMap<String, LinkedHashMap<RowIndex, RowVersion>>,
     is_changed: bool,
+    /// That of the stored value which was loaded.
+    pub version: Option<RowVersion>,
 }
 
 impl Manifest {
@@ -124,7 +126,7 @@ impl Transaction<'_> {
 
     pub(crate) fn write_manifest(&self) -> StorageResult<()> {
         let Some(manifest) = self.cache.manifest.get() else { return Ok(()) };
-        let Manifest { tables, is_changed } = &mut *manifest.borrow_mut();
+        let Manifest { tables, is_changed, .. } = &mut *manifest.borrow_mut();
         if !std::mem::take(is_changed) {
             return Ok(());
         }
@@ -148,7 +150,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn load_manifest(&self) -> StorageResult<RefMut<'_, Manifest>> {
+    pub(crate) fn load_manifest(&self) -> StorageResult<RefMut<'_, Manifest>> {
         if let Some(manifest) = self.cache.manifest.get() {
             return Ok(manifest.borrow_mut());
         }
@@ -158,9 +160,19 @@ impl Transaction<'_> {
             .and_then(|bytes| borsh::from_slice(&bytes).ok())
             .ok_or_else(|| describe_damage(MANIFEST_TABLE))?;
         let tables = stored.into_iter().map(|(name, rows)| (name, rows.into_iter().collect()));
-        let manifest = Manifest { tables: tables.collect(), is_changed: false };
+        let manifest = Manifest {
+            tables: tables.collect(),
+            is_changed: false,
+            version: sealed.first_chunk().copied(),
+        };
         Ok(self.cache.manifest.get_or_init(|| RefCell::new(manifest)).borrow_mut())
     }
+}
+
+/// Returns a value that differs after every commit.
+pub(crate) fn read_manifest_version(connection: &Connection) -> StorageResult<RowVersion> {
+    let query = "SELECT substr(value, 1, ?) FROM manifest";
+    Ok(connection.query_row(query, [size_of::<RowVersion>() as u32], |row| row.get(0))?)
 }
 
 fn describe_missing_row(table: &str) -> ProfileErrorKind {

@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use crate::{FILE_NAME, ProfileErrorKind, StorageResult, database::TEMPORARY_FILE_PREFIX};
+use crate::{FILE_NAME, ProfileErrorKind, StorageResult, creation::TEMPORARY_FILE_PREFIX};
 
 /// Keeps other users out of `directory`, or fails if they may need it: it holds anything but its
 /// owner's profile, or is sticky like `/tmp`.

@@ -1,11 +1,6 @@
 //! What the engine needs to know about the rows that it stores.
 
-use std::any::Any;
-
 use crate::{BlockKind, StorageResult, Transaction};
-
-/// Is dropped after its transaction has been committed or rolled back.
-pub type TransactionGuard = Box<dyn Any>;
 
 /// The stored format above the engine, and the work that accompanies each transaction.
 pub trait Schema: Send + Sync {
@@ -23,8 +18,9 @@ pub trait Schema: Send + Sync {
     /// Upgrades the rows from `version`, which may be the current one.
     fn upgrade_rows(&self, transaction: &Transaction, version: u32) -> StorageResult<()>;
 
-    /// Runs before the body of each transaction.
-    fn begin_transaction(&self, transaction: &Transaction) -> StorageResult<TransactionGuard>;
+    /// Applies a change of [`Storage::defer_change`](crate::Storage::defer_change), which
+    /// [`decode_change`](crate::decode_change) decodes. A second call directly afterwards must change nothing.
+    fn apply_change(&self, transaction: &Transaction, change: &[u8]) -> StorageResult<()>;
 
     /// Writes the changes that are only in [`Transaction::get_cache`], before a commit.
     fn flush_cache(&self, transaction: &Transaction) -> StorageResult<()>;

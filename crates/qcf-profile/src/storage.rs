@@ -6,19 +6,33 @@ use std::{
     time::Duration,
 };
 
+use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use rusqlite::TransactionBehavior;
 
 use crate::{
-    FILE_NAME, ProfileError, ProfileErrorKind, ProfileSecret, Schema, StorageResult, Transaction,
+    FILE_NAME, LockCancellation, ProfileError, ProfileErrorKind, ProfileSecret, Schema,
+    StorageResult, Transaction,
     database::Database,
+    database_file::is_absent,
+    encode,
+    lock_wait::LockWait,
+    unlocked_read::{SharedState, read_without_waiting},
 };
 
+/// How long [`Storage::write_or_defer`] waits for the lock. It covers an ordinary commit.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// An open database. Clones share one connection. Every method blocks on the disk.
+///
+/// A read waits for no lock. A write waits for 20 s or until it is
+/// [cancelled](Self::with_lock_cancellation), or is [deferred](Self::write_or_defer).
 #[derive(Clone)]
 pub struct Storage {
     directory: Arc<PathBuf>,
     pub(crate) database: Arc<Mutex<Database>>,
+    pub(crate) shared: Arc<SharedState>,
+    lock_wait: Arc<LockWait>,
 }
 
 impl Storage {
@@ -50,7 +64,7 @@ impl Storage {
     }
 
     pub fn is_in_memory(&self) -> bool {
-        self.database.lock().is_in_memory()
+        self.shared.location.get_file().is_none()
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -65,19 +79,22 @@ impl Storage {
             Ok(database) => Ok(Self {
                 directory: Arc::new(directory),
 
+                shared: database.shared.clone(),
+                lock_wait: Arc::default(),
                 database: Arc::new(Mutex::new(database)),
             }),
             Err(kind) => Err(ProfileError { directory, kind }),
         }
     }
 
-    /// Returns whether `directory` holds a profile, so that [`Self::open`] would not create one.
+    /// Returns false only if `directory` certainly holds no profile. If that cannot be determined,
+    /// [`Self::open`] fails with the cause.
     pub fn exists(directory: impl AsRef<Path>) -> bool {
-        directory.as_ref().join(FILE_NAME).exists()
+        !is_absent(&directory.as_ref().join(FILE_NAME)).unwrap_or(false)
     }
 
     pub fn is_encrypted(&self) -> bool {
-        self.database.lock().is_encrypted()
+        self.shared.cipher.lock().is_encrypted()
     }
 
     /// Checks the whole file for damage. Every other call checks only the rows that it reads.
@@ -85,23 +102,46 @@ impl Storage {
         self.read(|transaction| transaction.check_rows())
     }
 
-    /// Like [`Self::read`], but returns `None` if another thread keeps the connection for `timeout`.
-    pub fn try_read_for<T>(
-        &self,
-        timeout: Duration,
-        body: impl FnOnce(&Transaction) -> StorageResult<T>,
-    ) -> Option<Result<T, ProfileError>> {
-        let mut database = self.database.try_lock_for(timeout)?;
-        Some(self.use_locked_database(&mut database, |it| {
-            it.run_transaction(TransactionBehavior::Deferred, body)
-        }))
+    /// Returns a handle whose waits for the lock end with [`ProfileErrorKind::Locked`] once the second
+    /// value is dropped.
+    pub fn with_lock_cancellation(&self) -> (Self, LockCancellation) {
+        let (lock_wait, cancellation) = LockWait::new_cancellable();
+        (Self { lock_wait: lock_wait.into(), ..self.clone() }, cancellation)
     }
 
+    /// Returns the result of `body` for the latest commit, whose last syncs may still be running. If a commit
+    /// changes the file meanwhile, `body` runs again.
     pub fn read<T>(
         &self,
-        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+        body: impl Fn(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.use_database(|database| database.run_transaction(TransactionBehavior::Deferred, body))
+        let read_locked = || {
+            self.with_lock_timeout(Duration::ZERO)
+                .run_call(|it| it.run_after_deferred_changes(TransactionBehavior::Deferred, &body))
+        };
+        read_without_waiting(read_locked, || self.shared.read_unlocked(&body))
+            .map_err(|kind| self.describe_error(kind))
+    }
+
+    /// Applies `change` through [`Schema::apply_change`], or defers it if the profile stays locked. Like
+    /// [`Self::write_repeatable`], it may be undone by a power loss.
+    pub fn write_or_defer(&self, change: &impl BorshSerialize) -> Result<(), ProfileError> {
+        let apply_change = |it: &Transaction| it.schema.apply_change(it, &encode(change));
+        match self.with_lock_timeout(DEFERRAL_TIMEOUT).write_repeatable(apply_change) {
+            Err(ProfileError { kind: ProfileErrorKind::Locked, .. }) => self.defer_change(change),
+            result => result,
+        }
+    }
+
+    /// Returns once `change` is on disk, without the lock. The next transaction of any process passes it
+    /// to [`Schema::apply_change`].
+    pub fn defer_change(&self, change: &impl BorshSerialize) -> Result<(), ProfileError> {
+        if self.is_in_memory() {
+            // Only this process has its lock, and only for as long as it computes.
+            let storage = Self { lock_wait: Arc::default(), ..self.clone() };
+            return storage.write(|it| it.schema.apply_change(it, &encode(change)));
+        }
+        self.shared.write_deferred_file(change).map_err(|kind| self.describe_error(kind))
     }
 
     /// Returns once the changes of `body` are on disk. If `body` fails, there are none.
@@ -109,7 +149,7 @@ impl Storage {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.use_database(|database| database.run_transaction(TransactionBehavior::Immediate, body))
+        self.use_database(|it| it.run_after_deferred_changes(TransactionBehavior::Immediate, body))
     }
 
     /// Like [`Self::write`], for changes that the next fetch would make again. A power loss just
@@ -138,10 +178,10 @@ impl Storage {
         self.database.lock().remaining_write_count = Some(write_count);
     }
 
-    /// Blocks every read while `body` runs, as the commit of another process does.
+    /// Blocks every read while `body` runs, as a stalled disk does.
     #[cfg(feature = "testing")]
     pub fn block_reads(&self, body: impl FnOnce()) {
-        let _database = self.database.lock();
+        let _guards = (self.database.lock(), self.shared.read_cache.lock());
         body()
     }
 
@@ -155,17 +195,27 @@ impl Storage {
         &self,
         call: impl FnOnce(&mut Database) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.use_locked_database(&mut self.database.lock(), call)
+        self.run_call(call).map_err(|kind| self.describe_error(kind))
     }
 
-    fn use_locked_database<T>(
+    fn with_lock_timeout(&self, timeout: Duration) -> Self {
+        Self { lock_wait: self.lock_wait.with_timeout(timeout).into(), ..self.clone() }
+    }
+
+    fn run_call<T>(
         &self,
-        database: &mut Database,
         call: impl FnOnce(&mut Database) -> StorageResult<T>,
-    ) -> Result<T, ProfileError> {
-        let result = call(database);
-        database.zero_if_wiped();
-        result.map_err(|kind| self.describe_error(database.confirm_damage(kind)))
+    ) -> StorageResult<T> {
+        let (mut mutex_wait, mut database) =
+            (LockWait::clone(&self.lock_wait), self.database.try_lock());
+        while database.is_none()
+            && let Some(delay) = mutex_wait.take_mutex_delay()
+        {
+            database = self.database.try_lock_for(delay);
+        }
+        let mut database = database.ok_or(ProfileErrorKind::Locked)?;
+        *database.lock_wait.lock() = LockWait::clone(&self.lock_wait);
+        call(&mut database).map_err(|kind| database.confirm_damage(kind))
     }
 
     pub fn describe_error(&self, kind: ProfileErrorKind) -> ProfileError {

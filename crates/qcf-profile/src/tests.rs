@@ -1,6 +1,25 @@
+mod journal;
+mod locks;
+
 use std::{path::Path, sync::Arc};
 
-use crate::{BlockKind, Schema, Storage, StorageResult, Transaction, TransactionGuard};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BlockKind, Entry, ProfileSecret, Schema, Storage, StorageResult, Transaction, decode_change,
+};
+
+#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Row(pub u32, pub String);
+
+impl Entry for Row {
+    const TABLE: &'static str = "row";
+    type Key = u32;
+
+    fn get_key(&self) -> u32 {
+        self.0
+    }
+}
 
 /// Has the blocks of an empty inbox, and packs every table.
 struct TestSchema;
@@ -27,8 +46,8 @@ impl Schema for TestSchema {
         Ok(())
     }
 
-    fn begin_transaction(&self, _: &Transaction) -> StorageResult<TransactionGuard> {
-        Ok(Box::new(()))
+    fn apply_change(&self, transaction: &Transaction, change: &[u8]) -> StorageResult<()> {
+        transaction.put(&decode_change::<Row>(change)?)
     }
 
     fn flush_cache(&self, _: &Transaction) -> StorageResult<()> {
@@ -37,6 +56,20 @@ impl Schema for TestSchema {
 }
 
 pub fn open_storage(directory: impl AsRef<Path>) -> Storage {
-    let directory = directory.as_ref();
-    Storage::open(directory.into(), None, Storage::exists(directory), Arc::new(TestSchema)).unwrap()
+    open_with_secret(directory.as_ref(), None).unwrap()
+}
+
+fn open_with_secret(
+    directory: &Path,
+    secret: Option<ProfileSecret>,
+) -> Result<Storage, crate::ProfileError> {
+    Storage::open(directory.into(), secret, Storage::exists(directory), Arc::new(TestSchema))
+}
+
+fn list_rows(storage: &Storage) -> Vec<Row> {
+    storage.read(|transaction| transaction.list()).unwrap()
+}
+
+fn put_row(storage: &Storage, key: u32, text: &str) {
+    storage.write(|transaction| transaction.put(&Row(key, text.into()))).unwrap();
 }

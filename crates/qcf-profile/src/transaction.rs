@@ -15,7 +15,7 @@ use crate::{
     ProfileErrorKind, Schema, StorageResult,
     cipher::Cipher,
     database::{has_many_free_pages, read_format_version, read_pragma},
-    manifest::{Manifest, RowIndex},
+    manifest::{Manifest, RowIndex, RowVersion},
     packed_table::PackedTables,
 };
 
@@ -48,6 +48,12 @@ pub struct Transaction<'a> {
     pub(crate) directory: &'a Path,
     pub(crate) schema: &'a dyn Schema,
     pub(crate) cache: Cache,
+}
+
+impl Cache {
+    pub fn get_manifest_version(&self) -> Option<RowVersion> {
+        self.manifest.get()?.borrow().version
+    }
 }
 
 impl Transaction<'_> {
@@ -110,9 +116,9 @@ impl Transaction<'_> {
         self.inner.is_autocommit()
     }
 
-    /// Returns a number that differs between the open connections of this process.
-    pub fn get_connection_id(&self) -> u64 {
-        std::ptr::from_ref(self.inner).addr() as u64
+    /// Returns a number that differs between the open profiles of this process.
+    pub fn get_profile_id(&self) -> u64 {
+        std::ptr::from_ref(self.schema).addr() as u64
     }
 
     /// Inserts `entry`, or replaces the one with the same key.
@@ -191,7 +197,9 @@ impl Transaction<'_> {
         let read = |name| read_pragma(self.inner, name);
         let page_size = read("page_size")?;
         // Some file systems report nothing. A write that does not fit then fails by itself.
-        let free_size = self.inner.path().and_then(|path| fs4::available_space(path).ok());
+        let free_size = fs4::available_space(self.directory.join(crate::FILE_NAME))
+            .ok()
+            .filter(|_| !self.directory.as_os_str().is_empty());
         let disk_size =
             free_size.unwrap_or(u64::MAX).saturating_add(read("page_count")? * page_size);
         Ok(disk_size.min(read("max_page_count")? * page_size))

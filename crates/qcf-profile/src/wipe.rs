@@ -1,8 +1,6 @@
 //! Destroying a profile.
 
-#[cfg(any(target_os = "linux", target_os = "android"))]
 mod database_lock;
-#[cfg(any(target_os = "linux", target_os = "android"))]
 mod late_writes;
 
 use std::{
@@ -13,15 +11,16 @@ use std::{
     path::{Path, PathBuf},
 };
 
-#[cfg(any(target_os = "linux", target_os = "android"))]
-pub(crate) use self::late_writes::WipeGuard;
+pub(crate) use self::late_writes::LateWriteGuard;
 use crate::{
-    ProfileError, Storage,
-    database::{APPLICATION_ID, FILE_NAME},
+    FILE_NAME, ProfileError, Storage,
+    database::APPLICATION_ID,
+    database_file::is_absent,
+    deferred::{DEFERRED_FILE_PREFIX, DEFERRED_MAGIC},
+    journal::{JOURNAL_MAGIC, get_journal_path},
 };
 
 const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
-const JOURNAL_MAGIC: &[u8] = &[0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 /// Its bytes in SQLite's header.
 const APPLICATION_ID_RANGE: Range<usize> = 68..72;
 const PAGE_SIZE: usize = 4096;
@@ -48,10 +47,17 @@ impl Storage {
 
     /// Like [`Self::wipe`] for this profile, between two of its transactions. A temporary one has no files.
     pub fn wipe_files(&self) -> Result<(), ProfileError> {
-        let database = self.database.lock();
+        let _database = self.database.lock();
         // The directory may hold another profile by now.
-        database.check_file().map_err(|kind| self.describe_error(kind))?;
-        if database.is_in_memory() { Ok(()) } else { Self::wipe(&database.directory) }
+        self.shared.location.check_identity().map_err(|kind| self.describe_error(kind))?;
+        self.shared.location.get_file().map_or(Ok(()), |file| Self::wipe(file.get_directory()))
+    }
+
+    /// Returns false only if [`Self::wipe`] would certainly find nothing. A journal can outlive its database.
+    pub fn has_files(directory: impl AsRef<Path>) -> bool {
+        let list_files =
+            || ignore_missing_file(list_auxiliary_files(&directory.as_ref().join(FILE_NAME)));
+        Self::exists(&directory) || !list_files().is_ok_and(|paths| paths.is_empty())
     }
 }
 
@@ -59,9 +65,8 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     let real_directory = directory.canonicalize()?;
     let link = real_directory.join(FILE_NAME);
     // A concurrent commit would write its pages over the zeros.
-    #[cfg(any(target_os = "linux", target_os = "android"))]
     let lock = database_lock::lock_database(&link);
-    let database = link.try_exists()?.then(|| link.canonicalize()).transpose()?;
+    let database = (!is_absent(&link)?).then(|| link.canonicalize()).transpose()?;
     let mut paths = BTreeSet::from_iter(list_auxiliary_files(&link)?);
     if let Some(database) = &database {
         if !is_profile_database(database, *database != link)? {
@@ -76,7 +81,7 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     // The database comes last, so that an interrupted wipe leaves a profile to wipe again.
     paths.retain(|path| Some(path) != database.as_ref());
     for path in paths.iter().chain(&database) {
-        ignore_missing_file(overwrite_file(path).and_then(|()| fs::remove_file(path)))?;
+        erase_file(path)?;
     }
     if database.is_some_and(|database| database != link) {
         fs::remove_file(link)?;
@@ -86,7 +91,6 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     if fs::remove_dir(real_directory).is_ok() && directory.is_symlink() {
         let _ = fs::remove_file(directory);
     }
-    #[cfg(any(target_os = "linux", target_os = "android"))]
     if let Some(lock) = lock.filter(|lock| !lock.is_exclusive) {
         late_writes::mark_and_zero_file(&lock.file)?;
     }
@@ -94,15 +98,18 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
 }
 
 /// A concurrent command may remove its journal or temporary file at any time.
-fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
+pub(crate) fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
         result => result,
     }
 }
 
-fn overwrite_file(path: &Path) -> io::Result<()> {
-    overwrite_open_file(&File::options().write(true).open(path)?)
+/// Overwrites and removes the file, unless it is missing.
+pub(crate) fn erase_file(path: &Path) -> io::Result<()> {
+    let overwritten =
+        File::options().write(true).open(path).and_then(|it| overwrite_open_file(&it));
+    ignore_missing_file(overwritten.and_then(|()| fs::remove_file(path)))
 }
 
 /// Overwrites the first page last, since it identifies the file after an interruption.
@@ -119,7 +126,7 @@ fn overwrite_open_file(mut file: &File) -> io::Result<()> {
 
 /// Accepts a damaged profile by any one of its signatures, and the zeros of an interrupted wipe.
 fn is_profile_database(path: &Path, is_link_target: bool) -> io::Result<bool> {
-    if !path.is_file() {
+    if !path.metadata()?.is_file() {
         return Ok(false);
     }
     let start = read_start(path)?;
@@ -140,14 +147,8 @@ fn is_profile_database(path: &Path, is_link_target: bool) -> io::Result<bool> {
         || (path.ends_with(FILE_NAME) && has_only_zeros(path)?))
 }
 
-#[cfg(unix)]
 fn has_hard_link(path: &Path) -> io::Result<bool> {
     Ok(std::os::unix::fs::MetadataExt::nlink(&path.metadata()?) > 1)
-}
-
-#[cfg(not(unix))]
-fn has_hard_link(_: &Path) -> io::Result<bool> {
-    Ok(false)
 }
 
 /// Searches each leaf page for the start of a row of a table that most profiles have: the types of a null
@@ -176,13 +177,12 @@ fn has_profile_row(path: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Lists the journal of `database`, and the temporary files that a killed creation, or send of an
+/// Lists the journal of `database`, its deferred changes, and the temporary files that a killed creation, or send of an
 /// earlier release, has left beside it. Their names could be those of a user's files, or of hard
 /// links to them, so their content decides.
 fn list_auxiliary_files(database: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
-    let mut journal = database.as_os_str().to_owned();
-    journal.push("-journal");
+    let journal = get_journal_path(database);
     let has_temporary_files = database.ends_with(FILE_NAME);
     for entry in fs::read_dir(database.parent().unwrap_or(database))? {
         let path = entry?.path();
@@ -197,6 +197,9 @@ fn list_auxiliary_files(database: &Path) -> io::Result<Vec<PathBuf>> {
             || name.strip_suffix("-journal").is_some_and(|it| is_temporary(it, ".profile-"));
         let read_header = || ignore_missing_file(read_start(&path));
         if (is_journal && has_journal_header(&read_header()?))
+            || (has_temporary_files
+                && name.starts_with(DEFERRED_FILE_PREFIX)
+                && has_deferred_header(&read_header()?))
             || (is_temporary(&name, ".send-") && metadata.len() == 0)
             || (is_temporary(&name, ".profile-")
                 && (metadata.len() == 0 || has_application_id(&read_header()?)))
@@ -220,11 +223,16 @@ fn has_application_id(header: &[u8]) -> bool {
 
 /// SQLite writes zeros in place of the magic until it has synced the journal. The page size
 /// identifies a journal whose magic is damaged.
-fn has_journal_header(header: &[u8]) -> bool {
+pub(crate) fn has_journal_header(header: &[u8]) -> bool {
     const PAGE_SIZE_RANGE: Range<usize> = 24..28;
     header.starts_with(JOURNAL_MAGIC)
         || header.iter().take(JOURNAL_MAGIC.len()).all(|byte| *byte == 0)
         || header.get(PAGE_SIZE_RANGE) == Some(&(PAGE_SIZE as u32).to_be_bytes())
+}
+
+/// A kill leaves such a file empty or zeroed.
+fn has_deferred_header(header: &[u8]) -> bool {
+    header.starts_with(DEFERRED_MAGIC) || header.iter().all(|byte| *byte == 0)
 }
 
 fn has_only_zeros(path: &Path) -> io::Result<bool> {
@@ -232,5 +240,5 @@ fn has_only_zeros(path: &Path) -> io::Result<bool> {
     Ok(bytes.find(|byte| !matches!(byte, Ok(0))).transpose()?.is_none())
 }
 
-#[cfg(all(test, unix))]
+#[cfg(test)]
 mod tests;

@@ -16,7 +16,7 @@ use qcf_protocol::Digest;
 
 use super::{
     DirectoryLock, Message, Profile, ProfileError, ProfileErrorKind, StorageResult, Transaction,
-    message_store::MessageSummary,
+    deferred::DeferredChange, message_store::MessageSummary,
 };
 
 /// Whether a fetch, sync or watch has shown a message. Any value but the two constants is a claim.
@@ -57,7 +57,8 @@ impl Listing {
         Self { profile: profile.clone(), state: Arc::default() }
     }
 
-    /// Records that the user has been shown the messages `ids`. Blocks on the disk.
+    /// Records that the user has been shown the messages `ids`. Blocks on the disk, and for half a
+    /// second at most on the lock of another process.
     pub fn confirm_messages(&self, ids: &[Digest]) -> Result<(), ProfileError> {
         self.profile.set_report_marks(ids, ReportMark::REPORTED)?;
         let returned_ids = &mut self.state.lock().returned_ids;
@@ -99,7 +100,7 @@ impl Profile {
         if ids.is_empty() {
             return Ok(());
         }
-        self.write_repeatable(|transaction| transaction.set_report_marks(ids, mark))
+        self.storage.write_or_defer(&DeferredChange::SetReportMarks(ids.to_vec(), mark))
     }
 }
 
@@ -138,7 +139,7 @@ impl Transaction<'_> {
         )
     }
 
-    fn set_report_marks(&self, ids: &[Digest], mark: ReportMark) -> StorageResult<()> {
+    pub(super) fn set_report_marks(&self, ids: &[Digest], mark: ReportMark) -> StorageResult<()> {
         ids.iter().try_for_each(|id| self.edit_marks(id, |marks| marks.report = mark).map(drop))
     }
 
@@ -164,11 +165,11 @@ impl Transaction<'_> {
         Err(ProfileErrorKind::Locked)
     }
 
-    /// The id must outlast a change of key. Profiles in memory have one directory, so the address of
-    /// the connection tells them apart; it is fixed while a [`Listing`] holds the profile.
+    /// The id must outlast a change of key. Profiles in memory have one directory, so their own id
+    /// tells them apart; it is fixed while a [`Listing`] holds the profile.
     fn get_lock_id(&self, mark: ReportMark) -> Digest {
         let is_in_memory = self.get_directory().as_os_str().is_empty();
-        let address = is_in_memory.then(|| self.get_connection_id());
+        let address = is_in_memory.then(|| self.get_profile_id());
         hash_labeled("qcf-v1-listing-lock", &(address, mark))
     }
 }

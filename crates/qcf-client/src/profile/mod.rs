@@ -5,6 +5,7 @@
 //! undo only a commit that the next fetch repeats.
 
 mod credential;
+mod deferred;
 mod devices;
 mod follow_ups;
 mod ids;
@@ -29,12 +30,13 @@ use std::{
 };
 
 use qcf_profile::Storage;
-pub(crate) use qcf_profile::{DirectoryLock, Entry, StorageResult, hash_passphrase};
 pub use qcf_profile::{
-    PassphraseCharacterError, ProfileError, ProfileErrorKind, ProfileSecret, SecretChange,
-    check_new_passphrase,
+    DatabaseFile, LockCancellation, PassphraseCharacterError, ProfileError, ProfileErrorKind,
+    ProfileSecret, SecretChange, check_new_passphrase,
 };
+pub(crate) use qcf_profile::{DirectoryLock, Entry, StorageResult, hash_passphrase};
 
+use self::schema::ProfileSchema;
 pub use self::{
     credential::Credential,
     devices::Device,
@@ -52,7 +54,6 @@ pub(crate) use self::{
     snapshot::{Snapshot, SnapshotRows},
     thread::SentRequest,
 };
-use self::{schema::ProfileSchema, snapshot::SnapshotSlot};
 use crate::read::{Mailbox, Subscription};
 
 /// An open profile. Clones share one connection. Every method blocks on the disk.
@@ -71,7 +72,6 @@ use crate::read::{Mailbox, Subscription};
 #[derive(Clone)]
 pub struct Profile {
     storage: Storage,
-    snapshot_slot: Arc<SnapshotSlot>,
 }
 
 impl Profile {
@@ -112,27 +112,23 @@ impl Profile {
         secret: Option<ProfileSecret>,
         has_existed: bool,
     ) -> Result<Self, ProfileError> {
-        Self::open_storage(|schema| Storage::open(directory, secret, has_existed, schema))
+        Ok(Self {
+            storage: Storage::open(directory, secret, has_existed, Arc::new(ProfileSchema))?,
+        })
     }
 
     /// Creates a profile in memory, which ends with its last clone. Only a
     /// [codename](crate::Client::get_codename) can then reach the replies to its requests.
     pub fn open_temporary() -> Result<Self, ProfileError> {
-        Self::open_storage(|schema| Storage::open_in_memory(schema))
+        Ok(Self { storage: Storage::open_in_memory(Arc::new(ProfileSchema))? })
     }
 
     pub fn is_temporary(&self) -> bool {
         self.storage.is_in_memory()
     }
 
-    fn open_storage(
-        open: impl FnOnce(Arc<ProfileSchema>) -> Result<Storage, ProfileError>,
-    ) -> Result<Self, ProfileError> {
-        let snapshot_slot = Arc::<SnapshotSlot>::default();
-        Ok(Self { storage: open(Arc::new(ProfileSchema(snapshot_slot.clone())))?, snapshot_slot })
-    }
-
-    /// Returns whether `directory` holds a profile, so that [`Self::open`] would not create one.
+    /// Returns false only if `directory` certainly holds no profile, so that [`Self::open`] would create
+    /// one. If it cannot be read, that call fails with the cause.
     pub fn exists(directory: impl AsRef<Path>) -> bool {
         Storage::exists(directory)
     }
@@ -175,6 +171,11 @@ impl Profile {
         Storage::wipe(directory)
     }
 
+    /// Like [`Self::exists`], and also true if only a journal or another file for [`Self::wipe`] is left.
+    pub fn has_files(directory: impl AsRef<Path>) -> bool {
+        Storage::has_files(directory)
+    }
+
     /// Like [`Self::wipe`] for this profile, between two of its transactions. A temporary one has no files.
     pub fn wipe_files(&self) -> Result<(), ProfileError> {
         self.storage.wipe_files()
@@ -185,9 +186,17 @@ impl Profile {
         self.storage.check_integrity()
     }
 
+    /// Returns a handle whose waits for the profile's lock end with [`ProfileErrorKind::Locked`] once the
+    /// second value is dropped.
+    pub fn with_lock_cancellation(&self) -> (Self, LockCancellation) {
+        let (storage, cancellation) = self.storage.with_lock_cancellation();
+        (Self { storage }, cancellation)
+    }
+
+    /// Waits for no commit, and may see one whose last syncs are still running. `body` may run several times.
     pub(crate) fn read<T>(
         &self,
-        body: impl FnOnce(&Transaction) -> StorageResult<T>,
+        body: impl Fn(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
         self.storage.read(|it| body(&Transaction(it)))
     }
@@ -206,14 +215,7 @@ impl Profile {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        let needs_snapshot = self.snapshot_slot.is_requested();
-        self.storage.write_repeatable(|transaction| {
-            let transaction = Transaction(transaction);
-            let result = body(&transaction)?;
-            // A commit that follows only if there are messages then publishes its snapshot at once.
-            needs_snapshot.then(|| transaction.try_get_snapshot()).transpose()?;
-            Ok(result)
-        })
+        self.storage.write_repeatable(|it| body(&Transaction(it)))
     }
 
     /// Returns the space of deleted rows to the file system. If the disk is too full or busy for
@@ -228,7 +230,7 @@ impl Profile {
         self.storage.kill_after_writes(write_count);
     }
 
-    /// Blocks every read while `body` runs, as the commit of another process does.
+    /// Blocks every read while `body` runs, as a stalled disk does.
     #[cfg(test)]
     pub(crate) fn block_reads(&self, body: impl FnOnce()) {
         self.storage.block_reads(body);
@@ -249,7 +251,7 @@ impl Profile {
         crate::blocking::run_blocking(move || task(&profile)).await
     }
 
-    fn describe_error(&self, kind: ProfileErrorKind) -> ProfileError {
+    pub(crate) fn describe_error(&self, kind: ProfileErrorKind) -> ProfileError {
         self.storage.describe_error(kind)
     }
 }

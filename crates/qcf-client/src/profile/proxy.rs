@@ -57,7 +57,7 @@ impl Profile {
     }
 
     fn get_proxy(&self) -> Result<Option<StoredProxy>, ProfileError> {
-        self.read_concurrently(|snapshot| Ok(snapshot.rows.proxy.clone()), |it| it.get(&()))
+        self.read(|transaction| transaction.get(&()))
     }
 
     /// Sets or removes the proxy, for clients that are opened afterwards. A client that was opened

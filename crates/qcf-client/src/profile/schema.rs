@@ -6,12 +6,12 @@ use std::{
     sync::Arc,
 };
 
-use qcf_profile::{BlockKind, Schema, TransactionGuard};
+use qcf_profile::{BlockKind, Schema};
 use qcf_protocol::constants::RECORD_SIZE;
 
 use super::{
-    Entry, SnapshotRows, StorageResult, message_store::InboxIndex, migration,
-    snapshot::SnapshotSlot,
+    Entry, SnapshotRows, StorageResult, deferred::DeferredChange, message_store::InboxIndex,
+    migration,
 };
 use crate::read::QueuedPage;
 
@@ -26,7 +26,7 @@ pub(super) struct Cache {
     pub snapshot_rows: Cell<Option<(u64, Arc<SnapshotRows>)>>,
 }
 
-pub(super) struct ProfileSchema(pub Arc<SnapshotSlot>);
+pub(super) struct ProfileSchema;
 
 impl<'a> Deref for Transaction<'a> {
     type Target = qcf_profile::Transaction<'a>;
@@ -92,11 +92,12 @@ impl Schema for ProfileSchema {
         migration::upgrade_rows(&Transaction(transaction), version)
     }
 
-    fn begin_transaction(
+    fn apply_change(
         &self,
         transaction: &qcf_profile::Transaction,
-    ) -> StorageResult<TransactionGuard> {
-        Ok(Box::new(self.0.publish_snapshot(&Transaction(transaction))?))
+        change: &[u8],
+    ) -> StorageResult<()> {
+        qcf_profile::decode_change::<DeferredChange>(change)?.apply(&Transaction(transaction))
     }
 
     fn flush_cache(&self, transaction: &qcf_profile::Transaction) -> StorageResult<()> {

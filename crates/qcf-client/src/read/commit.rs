@@ -126,7 +126,7 @@ impl Commit {
                     || !transaction.has_older_entry::<QueuedPage>(&tried.page.get_key())?,
             )
         };
-        let mut checks = Vec::new();
+        let (mut checks, mut skipped_period) = (Vec::new(), None);
         let mut results_by_update = BTreeMap::new();
         for tried in changes.tried_pages.iter().filter(|tried| tried.is_valid(&keys)) {
             if let Some(index) =
@@ -141,7 +141,7 @@ impl Commit {
         for (index, update) in (changes.first_update_index..).zip(&changes.updates) {
             match update {
                 Update::Credit(allowance) => transaction.apply_credit(*allowance)?,
-                Update::Time(time) => transaction.advance_time(*time)?,
+                Update::Time(time) => transaction.advance_time(*time, &mut skipped_period)?,
                 Update::Start { mailbox, period, position } => {
                     transaction.store_start(*mailbox, *period, *position)?
                 }
@@ -156,10 +156,18 @@ impl Commit {
                         _ => transaction.enqueue_page(page, start)?,
                     }
                 }
-                Update::End(scope, end) => checks.push((
-                    scope.mailbox,
-                    transaction.finish_download(scope, schedule, end.as_ref())?,
-                )),
+                Update::End(scope, end) => {
+                    if let Some(DownloadEnd { time_ms, .. }) = *end {
+                        transaction.advance_time(
+                            AgreedTime { schedule: *schedule, time_ms },
+                            &mut skipped_period,
+                        )?;
+                    }
+                    checks.push((
+                        scope.mailbox,
+                        transaction.finish_download(scope, schedule, end.as_ref())?,
+                    ));
+                }
                 Update::Finish(..) => {}
             }
         }

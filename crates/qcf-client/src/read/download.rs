@@ -16,6 +16,7 @@ use crate::{
 };
 
 /// The result of [`download_mailbox`].
+#[derive(Clone)]
 pub(super) struct Downloaded {
     pub mailbox: Mailbox,
     pub end: Result<DownloadEnd, TimeoutError>,

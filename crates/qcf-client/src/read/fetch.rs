@@ -2,12 +2,13 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     admission::Admission,
+    budget::Downloads,
     download::DownloadStep,
     pipeline::{Consumer, Pipeline, PipelineEvent},
     plan::Selection,
@@ -57,7 +58,8 @@ impl FetchOptions {
     }
 
     /// Stops after `time_budget` and one more batch of decryptions (a second on a phone), with a
-    /// stale result. The next fetch continues from there.
+    /// stale result. The next fetch continues from there. The call returns 2.5 s after the budget at the
+    /// latest, even if another process holds the profile's lock or the disk stalls.
     pub fn with_time_budget(self, time_budget: Duration) -> Self {
         Self { time_budget: Some(time_budget), ..self }
     }
@@ -99,16 +101,10 @@ impl Client {
     /// app's wake-ups call [`Self::sync`]. A download that exceeds the bound of the page queue ends
     /// stale, and the next call continues it.
     pub async fn fetch(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
-        let listing = self.create_listing();
-        let can_confirm =
-            matches!(self.reporting, Reporting::OnReturn) && options.on_messages.is_none();
-        match self.read_mailboxes(Selection::All, options, listing.clone(), can_confirm).await? {
-            (report, None) => self.return_report(report, listing).await,
-            (report, Some(guard)) => {
-                guard.keep();
-                Ok(report)
-            }
-        }
+        let downloads = &Downloads::default();
+        let fetch =
+            |client: Self| async move { client.read_all_mailboxes(options, downloads).await };
+        self.run_within_budget(options.time_budget, downloads, fetch).await
     }
 
     /// Like [`Self::fetch`] for the own mailbox and the reply mailboxes that are due, each 4 hours
@@ -118,8 +114,39 @@ impl Client {
     ///
     /// It also collects the receipts that are due, as [`Self::resolve_outbox`] does.
     pub async fn sync(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
+        let downloads = &Downloads::default();
+        let sync =
+            |client: Self| async move { client.read_due_mailboxes(options, downloads).await };
+        self.run_within_budget(options.time_budget, downloads, sync).await
+    }
+
+    async fn read_all_mailboxes(
+        &self,
+        options: &FetchOptions,
+        downloads: &Downloads,
+    ) -> Result<FetchReport, Error> {
         let listing = self.create_listing();
-        let read = self.read_mailboxes(Selection::Due, options, listing.clone(), false);
+        let can_confirm =
+            matches!(self.reporting, Reporting::OnReturn) && options.on_messages.is_none();
+        match self
+            .read_mailboxes(Selection::All, options, downloads, listing.clone(), can_confirm)
+            .await?
+        {
+            (report, None) => self.return_report(report, listing).await,
+            (report, Some(guard)) => {
+                guard.keep();
+                Ok(report)
+            }
+        }
+    }
+
+    async fn read_due_mailboxes(
+        &self,
+        options: &FetchOptions,
+        downloads: &Downloads,
+    ) -> Result<FetchReport, Error> {
+        let listing = self.create_listing();
+        let read = self.read_mailboxes(Selection::Due, options, downloads, listing.clone(), false);
         let read = read.map_ok(|(report, _)| report);
         let report = self.collect_receipts_during(read, options.time_budget).await?;
         self.return_report(report, listing).await
@@ -130,10 +157,11 @@ impl Client {
         &self,
         selection: Selection,
         options: &FetchOptions,
+        downloads: &Downloads,
         listing: Option<Listing>,
         can_confirm: bool,
     ) -> Result<(FetchReport, Option<ReportGuard>), Error> {
-        let (start, _snapshots) = (Instant::now(), self.profile.request_snapshots());
+        let start = Instant::now();
         let deadline = options.time_budget.and_then(|budget| start.checked_add(budget));
         let progress = Mutex::new(FetchProgress::default());
         let update_progress = |update: &dyn Fn(&mut FetchProgress)| {
@@ -164,6 +192,7 @@ impl Client {
                 DownloadStep::Downloaded(count) => progress.downloaded_count += count,
             })
         });
+        let download = download.map(|end| *downloads.lock() = Some(end.result));
         let process = async {
             let consumer = Consumer::Fetch { deadline, preview: preview.clone(), can_confirm };
             let mut pipeline = Pipeline::start(self, consumer, listing, receiver).await?;

@@ -7,6 +7,7 @@
 //! wire depends on what decrypts.
 
 mod admission;
+mod budget;
 mod commit;
 mod commit_pacer;
 mod commit_planner;

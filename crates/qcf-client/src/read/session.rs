@@ -24,6 +24,7 @@ use crate::{
 };
 
 /// What the network half of a call has done.
+#[derive(Clone)]
 pub(super) struct SessionResult {
     pub selection: Selection,
     pub first_mailbox: Mailbox,
@@ -39,6 +40,7 @@ pub(super) struct SessionResult {
 
 /// What the next poll needs to know of a session before it is committed.
 pub(super) struct SessionEnd {
+    pub result: SessionResult,
     /// The end of the first download in each period.
     pub cursors: BTreeMap<u32, u64>,
     /// The agreed time of the first download, if it has reached a fresh head.
@@ -163,8 +165,8 @@ impl Client {
         let is_limited =
             |it: &Downloaded| it.get_freshness() == Freshness::Stale && !it.is_interrupted();
         let has_reached_limit = result.downloads.iter().any(is_limited);
-        session.send_update(Update::Finish(Box::new(result), stored_sender));
-        SessionEnd { cursors, checked_time_ms, has_reached_limit, stored }
+        session.send_update(Update::Finish(Box::new(result.clone()), stored_sender));
+        SessionEnd { result, cursors, checked_time_ms, has_reached_limit, stored }
     }
 }
 

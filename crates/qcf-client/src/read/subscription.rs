@@ -216,7 +216,7 @@ impl SnapshotRows {
 
     /// Like [`Transaction::get_polled_request`].
     pub(super) fn get_polled_request(&self, mailbox: Mailbox) -> Option<&OpenRequest> {
-        self.requests.iter().find(|request| mailbox == Mailbox::Reply(request.id))
+        self.requests.get(&mailbox.get_request_id()?)
     }
 }
 
@@ -245,12 +245,22 @@ impl Transaction<'_> {
         Ok(time.map_or(0, |time| *time.schedule.get_retained_periods(time.time_ms).start()))
     }
 
-    /// Applies the time of a verified checkpoint.
-    pub(super) fn advance_time(&self, time: AgreedTime) -> StorageResult<()> {
+    /// Applies the time of a verified checkpoint. `skipped_period` carries the first retained period from one
+    /// call of a transaction to the next, so that many downloads cost one pass over the mailboxes.
+    pub(super) fn advance_time(
+        &self,
+        time: AgreedTime,
+        skipped_period: &mut Option<u32>,
+    ) -> StorageResult<()> {
         if self.get_agreed_time()?.is_none_or(|latest| latest.time_ms < time.time_ms) {
             self.put(&time)?;
         }
-        self.skip_deleted_periods(&time.schedule, time.time_ms)
+        let period = *time.schedule.get_retained_periods(time.time_ms).start();
+        if *skipped_period < Some(period) {
+            *skipped_period = Some(period);
+            self.skip_deleted_periods(&time.schedule, period)?;
+        }
+        Ok(())
     }
 
     pub(super) fn mark_all_due(&self) -> StorageResult<()> {
@@ -275,7 +285,7 @@ impl Transaction<'_> {
         self.put(&subscription)
     }
 
-    /// Applies a download, after its pages. `end` is `None` if no server showed a checkpoint.
+    /// Applies a download, after its pages and its time. `end` is `None` if no server showed a checkpoint.
     /// Returns whether the mailbox is now stored up to a fresh head.
     pub(crate) fn finish_download(
         &self,
@@ -283,9 +293,6 @@ impl Transaction<'_> {
         schedule: &Schedule,
         end: Option<&DownloadEnd>,
     ) -> StorageResult<bool> {
-        if let Some(&DownloadEnd { time_ms, .. }) = end {
-            self.advance_time(AgreedTime { schedule: *schedule, time_ms })?;
-        }
         let mut fresh_end = end.filter(|end| end.freshness == Freshness::Fresh);
         if let Some(mut subscription) = self.get::<Subscription>(&scope.mailbox)? {
             // A renewal during the download has added periods that it did not read.
@@ -332,10 +339,13 @@ impl Transaction<'_> {
         self.get_agreed_time()?.map_or(Ok(()), |time| self.erase_expired_notes(time.time_ms))
     }
 
-    /// Moves every mailbox past the periods that the servers have deleted by `time_ms`, and stores
-    /// a warning for those that it had not read to their end.
-    fn skip_deleted_periods(&self, schedule: &Schedule, time_ms: u64) -> StorageResult<()> {
-        let first_retained_period = *schedule.get_retained_periods(time_ms).start();
+    /// Moves every mailbox to `first_retained_period` at least, and stores
+    /// a warning for the earlier periods that it had not read to their end.
+    fn skip_deleted_periods(
+        &self,
+        schedule: &Schedule,
+        first_retained_period: u32,
+    ) -> StorageResult<()> {
         for mut subscription in self.list::<Subscription>()? {
             if subscription.first_open_period >= first_retained_period {
                 continue;

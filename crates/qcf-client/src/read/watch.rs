@@ -69,7 +69,7 @@ impl Client {
         mean_interval: Duration,
         on_event: impl Fn(WatchEvent) + Sync,
     ) -> Result<Infallible, Error> {
-        let (listing, _snapshots) = (self.create_listing(), self.profile.request_snapshots());
+        let listing = self.create_listing();
         loop {
             match self.run_watch(mean_interval, &listing, &on_event).await {
                 // As after a cancellation, the next run continues from what is stored.
@@ -171,7 +171,7 @@ impl Client {
                 }
                 Err(error) => return Err(error),
             };
-            // Planning can wait for the commit of another process, and must hold up no other poll.
+            // Planning can wait for the disk, and must hold up no other poll.
             let Some(admission) = watch.poll_admission.lock().admit_poll(mailbox) else {
                 let _ = watch.updates.send(Update::Credit(plan.allowance));
                 poll_time = Instant::now() + MIN_SKIPPED_INTERVAL;
@@ -183,8 +183,9 @@ impl Client {
             let FetchPlan { periods, cursors, .. } = &mut plan.targets[0].fetch_plan;
             pending_downloads.advance_cursors(*periods.start(), cursors);
             let start_cursors = cursors.clone();
-            let SessionEnd { cursors: end_cursors, checked_time_ms, has_reached_limit, stored } =
-                self.run_session(plan, deadline, &admission, &watch.updates, drop).await;
+            let SessionEnd {
+                cursors: end_cursors, checked_time_ms, has_reached_limit, stored, ..
+            } = self.run_session(plan, deadline, &admission, &watch.updates, drop).await;
             watch.poll_admission.lock().finish_poll(admission);
             if let Some(time_ms) = checked_time_ms {
                 pending_due_time_ms = Some(scope.get_due_time_ms(time_ms));

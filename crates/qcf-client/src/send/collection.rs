@@ -58,7 +58,7 @@ impl Entry for OverdueRequests {
 }
 
 /// A record that awaits its receipt, with the reasons for which a [`Caller`] skips it.
-pub(crate) struct PendingCollection {
+struct PendingCollection {
     send: PendingSend,
     /// It has had [`MAX_OVERDUE_REQUEST_COUNT`] overdue requests.
     is_exhausted: bool,
@@ -374,14 +374,8 @@ impl Client {
 }
 
 impl Profile {
-    /// Does not wait for a commit of this profile, whose duration depends on what has decrypted.
     fn list_collectable_sends(&self, caller: Caller) -> Result<Vec<PendingSend>, ProfileError> {
-        let read_sends = |transaction: &Transaction| transaction.list_collectable_sends(caller);
-        let sends = self.read_concurrently(
-            |snapshot| Ok(snapshot.collections.map(|it| caller.select_sends(&it))),
-            |transaction| read_sends(transaction).map(Some),
-        );
-        sends?.map_or_else(|| self.read(read_sends), Ok)
+        self.read(|transaction| transaction.list_collectable_sends(caller))
     }
 }
 
@@ -398,11 +392,6 @@ impl Transaction<'_> {
         };
         let entries = self.list_collectable_sends(Caller::Sync)?;
         Ok(entries.iter().filter_map(get_next_ms).min())
-    }
-
-    /// Has every field that any [`Caller`] selects by.
-    pub(crate) fn list_watch_collections(&self) -> StorageResult<Vec<PendingCollection>> {
-        self.list_collections(Caller::Watch)
     }
 
     fn list_collectable_sends(&self, caller: Caller) -> StorageResult<Vec<PendingSend>> {

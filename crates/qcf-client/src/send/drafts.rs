@@ -231,7 +231,7 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    pub(super) fn get_draft_status(&self, draft_id: &Digest) -> StorageResult<Option<DraftStatus>> {
+    pub(crate) fn get_draft_status(&self, draft_id: &Digest) -> StorageResult<Option<DraftStatus>> {
         if self.get::<Tombstone>(draft_id)?.is_some() {
             return Ok(Some(DraftStatus::Deleted));
         }

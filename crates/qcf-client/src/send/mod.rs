@@ -25,6 +25,7 @@ use std::future::pending;
 
 use qcf_protocol::{Address, Digest, LogId, reply::SessionKey};
 
+pub(crate) use self::drafts::SentDraft;
 pub use self::{
     address_hint::AddressHint,
     backup::BackupReport,
@@ -39,7 +40,6 @@ pub use self::{
     records::{Note, RecordBuilder},
     status::{EncodedEnvelope, PendingReceipt, SendStatus},
 };
-pub(crate) use self::{collection::PendingCollection, drafts::SentDraft};
 use crate::{
     Client, Error,
     core::{Outcome, Traffic},

@@ -28,13 +28,13 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const SHORT_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
-enum Committer {
+pub(super) enum Committer {
     ThisProcess,
     OtherProcess,
 }
 
 /// Keeps a commit open until the result is dropped, or for longer than any test waits.
-async fn start_commit(profile: &Profile, committer: Committer) -> mpsc::Sender<()> {
+pub(super) async fn start_commit(profile: &Profile, committer: Committer) -> mpsc::Sender<()> {
     let (started_sender, started_receiver) = oneshot::channel();
     let (release_sender, release_receiver) = mpsc::channel();
     let wait_for_release = move || {
@@ -63,7 +63,10 @@ async fn start_commit(profile: &Profile, committer: Committer) -> mpsc::Sender<(
 }
 
 /// Advances the paused clock, which stands still while a blocking task runs.
-async fn wait_until(real_timeout: Duration, mut predicate: impl FnMut() -> bool) -> bool {
+pub(super) async fn wait_until(
+    real_timeout: Duration,
+    mut predicate: impl FnMut() -> bool,
+) -> bool {
     let start = std::time::Instant::now();
     while start.elapsed() < real_timeout {
         if predicate() {
@@ -194,26 +197,23 @@ async fn watch_leaves_the_lock_to_other_processes_after_a_slow_commit() {
     assert!((200..500).contains(&pause.as_millis()), "{pause:?}");
 }
 
-/// journal/bug-store-2.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no poll has started")]
 async fn watch_polls_while_another_process_commits() {
     let simulation = Simulation::new(4);
     let reporter = User::register(&simulation, &get_ada());
     let test = async {
         let _commit = start_commit(reporter.get_profile(), Committer::OtherProcess).await;
-        let has_polled = wait_for_operations(&simulation, 3, SHORT_WAIT_TIMEOUT).await;
+        let has_polled = wait_for_operations(&simulation, 3, WAIT_TIMEOUT).await;
         assert!(has_polled, "no poll has started");
     };
     run_during_watch(&reporter, drop, test).await;
 }
 
-/// Returns a source with an accepted request, whose profile publishes snapshots.
-async fn prepare_pending_receipt(simulation: &Arc<Simulation>) -> (User, impl Sized + use<>) {
+/// Returns a source with an accepted request.
+async fn prepare_pending_receipt(simulation: &Arc<Simulation>) -> User {
     let source = User::new(simulation);
     assert!(send_without_waiting(&source).await.is_accepted);
-    let snapshots = source.get_profile().request_snapshots();
-    (source, snapshots)
+    source
 }
 
 /// Fails unless `collect` asks a mix for a receipt while a commit holds the profile of `source`.
@@ -236,7 +236,7 @@ async fn check_collection_during_commit(
 async fn receipts_are_collected_while_a_commit_holds_the_profile() {
     for is_watch in [true, false] {
         let simulation = Simulation::new(4);
-        let (source, _snapshots) = prepare_pending_receipt(&simulation).await;
+        let source = prepare_pending_receipt(&simulation).await;
         let status = source.get_profile().list_outbox().unwrap().remove(0).status;
         let due_ms = status.get_pending_receipt().unwrap().due_ms;
         let time_ms = simulation.lock().ledger.time_ms;
@@ -256,7 +256,7 @@ async fn receipts_are_collected_while_a_commit_holds_the_profile() {
 #[should_panic(expected = "no collection has started")]
 async fn overdue_receipts_are_collected_while_a_commit_holds_the_profile() {
     let simulation = Simulation::new(4);
-    let (source, _snapshots) = prepare_pending_receipt(&simulation).await;
+    let source = prepare_pending_receipt(&simulation).await;
     simulation.advance_time(DAY_MS);
     let collect = source.collect_receipts_on_schedule(drop);
     check_collection_during_commit(&simulation, &source, SHORT_WAIT_TIMEOUT, collect).await;
@@ -265,24 +265,23 @@ async fn overdue_receipts_are_collected_while_a_commit_holds_the_profile() {
 #[tokio::test(start_paused = true)]
 async fn damaged_note_fails_no_write_and_no_collection_that_does_not_read_it() {
     let simulation = Simulation::new(4);
-    let (source, _snapshots) = prepare_pending_receipt(&simulation).await;
+    let source = prepare_pending_receipt(&simulation).await;
     let connection = rusqlite::Connection::open(source.directory.path().join("profile.db"));
     let statement = "UPDATE entry SET value = zeroblob(length(value)) WHERE kind = 'sent_draft'";
     assert_eq!(connection.unwrap().execute(statement, []).unwrap(), 1);
     let commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
-    assert!(source.get_profile().get_snapshot().unwrap().collections.is_none());
+    source.get_profile().get_snapshot().unwrap();
     drop(commit);
     simulation.advance_time(DAY_MS);
     assert!(source.resolve_outbox().await.unwrap()[0].status.is_final());
 }
 
-/// Returns a source with one request, whose profile publishes snapshots and has cached one.
-async fn prepare_source(simulation: &Arc<Simulation>) -> (User, impl Sized + use<>) {
+/// Returns a source with one request, whose profile has cached a snapshot.
+async fn prepare_source(simulation: &Arc<Simulation>) -> User {
     let source = User::new(simulation);
     let _ = source.send_saved(&get_bob(), "tip").await;
-    let snapshots = source.get_profile().request_snapshots();
     source.fetch_fresh().await;
-    (source, snapshots)
+    source
 }
 
 #[tokio::test]
@@ -290,7 +289,6 @@ async fn dial_check_during_a_commit_sees_the_proxy_of_any_process() {
     let simulation = Simulation::new(4);
     let source = User::new(&simulation);
     let (profile, other_process) = (source.get_profile(), source.reopen());
-    let _snapshots = profile.request_snapshots();
     let policy = source.get_core().get_dial_policy().unwrap();
     for setter in [profile, other_process.get_profile()] {
         for address in [Some("127.0.0.1:9"), None] {
@@ -306,7 +304,7 @@ async fn dial_check_during_a_commit_sees_the_proxy_of_any_process() {
 async fn snapshot_has_no_request_that_any_process_has_deleted() {
     for committer in [Committer::ThisProcess, Committer::OtherProcess] {
         let simulation = Simulation::new(4);
-        let (source, _snapshots) = prepare_source(&simulation).await;
+        let source = prepare_source(&simulation).await;
         let (profile, other_process) = (source.get_profile(), source.reopen());
         let [Mailbox::Reply(id)] = profile.list_mailboxes().unwrap()[..] else { panic!() };
         match committer {
@@ -322,7 +320,7 @@ async fn snapshot_has_no_request_that_any_process_has_deleted() {
 #[tokio::test(start_paused = true)]
 async fn plan_during_a_commit_fails_once_another_process_has_set_a_proxy() {
     let simulation = Simulation::new(4);
-    let (source, _snapshots) = prepare_source(&simulation).await;
+    let source = prepare_source(&simulation).await;
     source.reopen().get_profile().set_proxy_address(Some("127.0.0.1:9")).unwrap();
     let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
     let Err(Error::Profile(error)) = source.fetch(&Default::default()).await else { panic!() };
@@ -332,7 +330,7 @@ async fn plan_during_a_commit_fails_once_another_process_has_set_a_proxy() {
 #[tokio::test(start_paused = true)]
 async fn damaged_request_fails_no_write_that_does_not_read_it() {
     let simulation = Simulation::new(4);
-    let (source, _snapshots) = prepare_source(&simulation).await;
+    let source = prepare_source(&simulation).await;
     let connection = rusqlite::Connection::open(source.directory.path().join("profile.db"));
     let statement = "UPDATE entry SET value = zeroblob(length(value)) WHERE kind = 'request'";
     assert_eq!(connection.unwrap().execute(statement, []).unwrap(), 1);

@@ -3,6 +3,7 @@
 //! They run in tokio's virtual time, so a duration counts round trips and is the same on any
 //! machine.
 
+mod budget;
 mod codenames;
 mod commit_timing;
 mod completeness;

@@ -3,23 +3,20 @@
 
 use std::{
     fs::File,
+    io,
     path::Path,
     thread::sleep,
     time::{Duration, Instant},
 };
 
-use nix::{
-    errno::Errno,
-    fcntl::{FcntlArg, fcntl},
-    libc::{F_WRLCK, SEEK_SET, flock, off_t},
-};
+use crate::byte_lock::{LockKind, acquire_lock};
 
 /// A process that is stopped in a transaction must not prevent a wipe.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 /// The offsets and sizes of SQLite's reserved, pending and shared locks. In another order, the wait
 /// could keep a writer from finishing.
-const LOCK_RANGES: [(off_t, off_t); 3] = [(0x4000_0001, 1), (0x4000_0000, 1), (0x4000_0002, 510)];
+const LOCK_RANGES: [(i64, i64); 3] = [(0x4000_0001, 1), (0x4000_0000, 1), (0x4000_0002, 510)];
 
 pub(super) struct DatabaseLock {
     pub file: File,
@@ -30,15 +27,16 @@ pub(super) struct DatabaseLock {
 /// Waits for the running transactions on `path`, also those of this process, and keeps others from
 /// starting until the result is dropped.
 pub(super) fn lock_database(path: &Path) -> Option<DatabaseLock> {
-    let file = path.is_file().then(|| File::options().write(true).open(path))?.ok()?;
+    let file =
+        path.metadata().ok()?.is_file().then(|| File::options().write(true).open(path))?.ok()?;
     let deadline = Instant::now() + LOCK_TIMEOUT;
     let mut is_exclusive = true;
-    for (l_start, l_len) in LOCK_RANGES {
-        let lock =
-            flock { l_type: F_WRLCK as _, l_whence: SEEK_SET as _, l_start, l_len, l_pid: 0 };
+    for (offset, size) in LOCK_RANGES {
         is_exclusive &= loop {
-            match fcntl(&file, FcntlArg::F_OFD_SETLK(&lock)) {
-                Err(Errno::EAGAIN | Errno::EACCES) if Instant::now() < deadline => {
+            match acquire_lock(&file, LockKind::Exclusive, offset, size) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::WouldBlock && Instant::now() < deadline =>
+                {
                     sleep(RETRY_INTERVAL)
                 }
                 result => break result.is_ok(),

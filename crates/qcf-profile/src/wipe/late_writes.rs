@@ -1,64 +1,47 @@
 //! Zeroes the pages of a commit that has outlasted the lock timeout of a wipe.
 //!
-//! The wipe removes the file, marks it, and zeroes it again. Each client looks for the mark after a
+//! The wipe removes the file, marks it, and zeroes it again. Each client looks for the mark after its
 //! transaction. A write therefore precedes either the wipe's second pass or its own client's check.
-//! The mark is a mode, which no commit overwrites, and which only a file without a name gets.
+//! The mark is a mode, which no commit overwrites.
 
 use std::{
-    fs::{File, Metadata, Permissions},
+    fs::{File, Permissions},
     io,
-    os::{
-        fd::AsRawFd,
-        unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
-    },
-    path::{Path, PathBuf},
+    os::unix::fs::{MetadataExt, PermissionsExt},
 };
 
-use nix::libc::O_PATH;
-
-use super::{overwrite_file, overwrite_open_file};
+use super::overwrite_open_file;
+use crate::connection::Location;
 
 const WIPED_MODE: u32 = 0o200;
 
-/// Refers to a client's database file until it has zeroed it. A drop calls [`Self::zero_if_wiped`].
-pub(crate) struct WipeGuard(Option<File>);
+/// Zeroes the file when it is dropped, if a wipe has marked it since its creation.
+pub(crate) struct LateWriteGuard<'a>(Option<&'a File>);
 
-impl WipeGuard {
-    pub fn open(path: &Path) -> Self {
-        // Closing a descriptor without `O_PATH` would release the SQLite locks of the whole process.
-        Self(File::options().read(true).custom_flags(O_PATH).open(path).ok())
-    }
-
-    /// Call it between transactions. After an I/O error, the next call tries again.
-    pub fn zero_if_wiped(&mut self) {
-        self.0.take_if(|file| {
-            file.metadata().is_ok_and(|metadata| is_marked(&metadata))
-                && overwrite_file(&get_descriptor_path(file)).is_ok()
-        });
+impl<'a> LateWriteGuard<'a> {
+    pub fn new(location: &'a Location) -> Self {
+        // A hard link keeps the mark, and may hold a restored profile later.
+        let is_restored = |file: &File| is_marked(file) && location.check_identity().is_ok();
+        Self(location.get_file().map(|it| it.get_descriptor()).filter(|file| !is_restored(file)))
     }
 }
 
-impl Drop for WipeGuard {
+impl Drop for LateWriteGuard<'_> {
     fn drop(&mut self) {
-        self.zero_if_wiped();
+        if let Some(file) = self.0.filter(|file| is_marked(file)) {
+            // The transaction reports the wipe, and nobody could repair a failure here.
+            let _ = overwrite_open_file(file);
+        }
     }
 }
 
 /// `file` is a database that a wipe has zeroed and removed without its lock.
 pub(super) fn mark_and_zero_file(file: &File) -> io::Result<()> {
-    // A hard link may hold a restored profile later.
-    if file.metadata()?.nlink() == 0 {
-        // A file system without modes refuses this.
-        let _ = file.set_permissions(Permissions::from_mode(WIPED_MODE));
-        overwrite_open_file(file)?;
-    }
-    Ok(())
+    // A file system without modes refuses this.
+    let _ = file.set_permissions(Permissions::from_mode(WIPED_MODE));
+    overwrite_open_file(file)
 }
 
-fn is_marked(metadata: &Metadata) -> bool {
-    metadata.nlink() == 0 && metadata.mode() & 0o7777 == WIPED_MODE
-}
-
-fn get_descriptor_path(file: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+fn is_marked(file: &File) -> bool {
+    file.metadata().is_ok_and(|metadata| metadata.mode() & 0o7777 == WIPED_MODE)
 }

@@ -103,7 +103,7 @@ fn call_that_waits_for_the_lock_of_a_wiped_profile_keeps_the_journal_of_the_next
     let other_directory = tempfile::tempdir().unwrap();
     let (new_path, _) = create_profile(other_directory.path());
     std::thread::scope(|scope| {
-        let call = scope.spawn(|| old_profile.check_integrity());
+        let call = scope.spawn(|| old_profile.write(|_| Ok(())));
         std::thread::sleep(std::time::Duration::from_millis(500));
         fs::rename(new_path, &path).unwrap();
         fs::write(&journal, [JOURNAL_MAGIC, &[0; 1024]].concat()).unwrap();
@@ -171,17 +171,15 @@ fn commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data() {
     assert!(result.unwrap_err().to_string().contains("wiped"));
 }
 
-/// The open part of journal/bug-phone-5.md.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the commit has written over the zeros")]
 fn commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data_in_a_hard_link() {
     let root = tempfile::tempdir().unwrap();
     let [directory, hard_link] = ["profile", "link"].map(|name| root.path().join(name));
     let profile = open_storage(&directory);
     fs::hard_link(directory.join(FILE_NAME), &hard_link).unwrap();
     write_around(&profile, || Storage::wipe(&directory).unwrap()).unwrap_err();
-    drop(profile);
+    fs::set_permissions(&hard_link, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
     assert!(has_only_zeros(&hard_link).unwrap(), "the commit has written over the zeros");
 }
 
