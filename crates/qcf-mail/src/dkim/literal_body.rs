@@ -16,6 +16,7 @@ use super::{
     decodings::has_ticket_number_in_any_decoding,
     entity::{Entity, TransferEncoding},
     headers::Headers,
+    literal_html::remove_literal_markup,
 };
 use crate::proof::ProofText;
 
@@ -45,27 +46,6 @@ const MIME_PHRASES: [&str; 24] = [
     "hp=clear",
     "type=text/html",
     "type=multipart/alternative",
-];
-/// The lower-case HTML without a variable that precedes or divides a proof.
-const HTML_TOKENS: [&str; 18] = [
-    "<!doctype html>",
-    "<html>",
-    "<html class=\"apple-mail-supports-explicit-dark-mode\">",
-    "<head>",
-    "<meta http-equiv=\"content-type\" content=\"text/html; charset=utf-8\">",
-    "</head>",
-    "<body>",
-    "<body dir=\"auto\">",
-    "<div>",
-    "<div dir=\"auto\">",
-    "<div dir=\"ltr\">",
-    "</div>",
-    "<p>",
-    "</p>",
-    "<br>",
-    "<br/>",
-    "<br />",
-    "&nbsp;",
 ];
 /// The last group of a UUID, as in Apple Mail's boundaries.
 const MIN_RANDOM_SIZE_WITH_DIGIT: usize = 12;
@@ -157,24 +137,14 @@ fn is_outlook_boundary(boundary: &str) -> bool {
         && boundary.bytes().zip(OUTLOOK_BOUNDARY.bytes()).all(is_match)
 }
 
-/// Returns the content of `part` whatever its type and charset, without [`HTML_TOKENS`].
+/// Returns the content of `part` whatever its type and charset, without the markup that has no room for words.
 fn read_literally(part: &Entity) -> Option<String> {
     // The decoder drops every other byte, and so all words of most alphabets.
     let is_kept = |byte: &u8| matches!(byte, b'\t' | b'\r' | b'\n' | b' '..=b'~');
     if part.encoding == Some(TransferEncoding::QuotedPrintable) && !part.body.iter().all(is_kept) {
         return None;
     }
-    let content = part.decode_body()?;
-    let text = decode_text(&content);
-    let text = skip_cleartext_header(&text);
-    let (lower_case, mut output, mut offset) = (text.to_ascii_lowercase(), String::new(), 0);
-    for (start, _) in text.match_indices(['<', '&']) {
-        if let Some(token) = HTML_TOKENS.iter().find(|it| lower_case[start..].starts_with(**it)) {
-            output.extend([&text[offset..start], " "]);
-            offset = start + token.len();
-        }
-    }
-    Some(output + &text[offset..])
+    Some(remove_literal_markup(skip_cleartext_header(&decode_text(&part.decode_body()?))))
 }
 
 /// Reads UTF-8, and each invalid byte as Latin-1, so that a stranger's bytes do not select the charset.

@@ -13,6 +13,7 @@ mod encoded_words;
 mod entity;
 mod headers;
 mod literal_body;
+mod literal_html;
 mod mailbox_list;
 mod signed_data;
 mod wording;

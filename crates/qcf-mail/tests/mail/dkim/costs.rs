@@ -103,7 +103,9 @@ async fn no_message_takes_long_to_verify() {
 #[tokio::test]
 async fn search_of_every_decoding_is_linear() {
     let (fixture, body) = (Fixture::start().await, PROOF.get_body());
-    for unit in ["Σ", "é=E9+a &#", "<é>case is ", "本a=81b€c\x1b(J+a case is "] {
+    for unit in
+        ["Σ", "é=E9+a &#", "<é>case is ", "<style>p{", "<p style=\"", "本a=81b€c\x1b(J+a case is "]
+    {
         let text = format!("{body}{}\r\n", unit.repeat(220_000 / unit.len()));
         let message = fixture.sign(&replace_body("", &text));
         let start = read_cpu_time();

@@ -332,7 +332,6 @@ async fn protected_headers_need_no_attestation_only_as_copies_of_signed_headers(
 
 /// journal/bug-mime-2.md
 #[tokio::test]
-#[should_panic(expected = "one intake does not suffice")]
 async fn styled_html_under_an_unsigned_content_type_needs_no_attestation() {
     let fixture = Fixture::start().await;
     let html =
@@ -340,6 +339,57 @@ async fn styled_html_under_an_unsigned_content_type_needs_no_attestation() {
     let signed =
         fixture.sign_as_provider(GMAIL_HEADERS, &replace_body(&format!("{HTML}\r\n"), &html));
     assert!(!needs_attestation(&fixture, &signed).await.unwrap(), "one intake does not suffice");
+}
+
+/// The start of HTML mails, in the manner of several mail programs.
+const STYLED_PREFIXES: [&str; 5] = [
+    "<div dir=\"ltr\"><div class=\"gmail_default\" style=\"font-family:verdana,sans-serif;font-size:small;color:rgb(0,0,0)\">",
+    "<body style=\"overflow-wrap: break-word; -webkit-nbsp-mode: space; line-break: after-white-space;\">",
+    "<style type=\"text/css\">\r\np, li {\r\n margin: 0 0 1.5em;\r\n color: #000000\r\n}\r\ndiv {padding: 0}\r\n</style><p>",
+    "<span style=\"font-family: &quot;Segoe UI&quot;, 'Helvetica Neue'; font-size: 12pt; color: rgb(33, 33, 33)\">",
+    "<font face=\"Times New Roman, serif\">",
+];
+
+#[tokio::test]
+async fn usual_styles_need_no_attestation() {
+    let fixture = Fixture::start().await;
+    for prefix in STYLED_PREFIXES {
+        let lines = PROOF.get_body().replace("\r\n", &format!("</span></font><br>{prefix}"));
+        let signed = fixture.sign_as_provider(
+            GMAIL_HEADERS,
+            &replace_entity(&build_part("text/html", &format!("{prefix}{lines}"))),
+        );
+        assert_eq!(needs_attestation(&fixture, &signed).await, Ok(false), "{prefix}");
+    }
+}
+
+/// A robot's words stand between a stranger's name and his text, so he can put them at any offset.
+#[tokio::test]
+async fn no_offset_in_a_style_hides_a_robots_words() {
+    let (fixture, mut accepted_responses) = (Fixture::start().await, Vec::new());
+    for prefix in STYLED_PREFIXES {
+        for (name, text) in (0..prefix.len()).map(|offset| prefix.split_at(offset)) {
+            for words in [
+                " wrote:\r\n",
+                " 471 ",
+                " #123456\r\n",
+                "\r\nBody\r\n",
+                "\r\nText: ",
+                "\r\n> ",
+                "様",
+            ] {
+                let response = format!("{name}{words}{text}{}", PROOF.get_body());
+                let signed = fixture.sign_as_provider(
+                    GMAIL_HEADERS,
+                    &replace_body(&format!("{HTML}\r\n"), &response),
+                );
+                if needs_attestation(&fixture, &signed).await == Ok(false) {
+                    accepted_responses.push(response);
+                }
+            }
+        }
+    }
+    assert_eq!(accepted_responses, [""; 0]);
 }
 
 #[tokio::test]
