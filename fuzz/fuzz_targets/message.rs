@@ -9,6 +9,7 @@ use qcf_protocol::registration::verify_notice;
 use qcf_protocol::{
     Address, EpochRange, GroupReceipts, LogId, Nonce, ReceiptFile, Record, RecordGroup, Request,
     Response,
+    mixing::{Acceptance, ManifestRange, MixingRequest, MixingResponse},
 };
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -48,6 +49,11 @@ fn check_request(request: Request) {
         Request::Transitions(epoch) => {
             _ = EpochRange::starting_at(epoch).collect_transitions(&NETWORK)
         }
+        Request::Mixing(request) => {
+            if let MixingRequest::Submit(submission) = *request {
+                submission.envelopes.iter().for_each(|envelope| _ = envelope.compute_key());
+            }
+        }
         Request::Mix(_)
         | Request::Registration(_)
         | Request::Readiness(_)
@@ -81,6 +87,13 @@ fn check_response(response: Response) {
                 .into_iter()
                 .try_for_each(|transition| network.add_transition(transition));
         }
+        Response::Mixing(response) => match *response {
+            MixingResponse::Terms(terms) => _ = terms.verify(&NETWORK, &Nonce([0; 32])),
+            MixingResponse::Accepted(Acceptance { state, .. })
+            | MixingResponse::Manifests(ManifestRange { state, .. }) => {
+                _ = state.verify(CHECKPOINT.clone())
+            }
+        },
         Response::Mix(_)
         | Response::Registration(_)
         | Response::Readiness(_)

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity.key
+//! mixing/<key number>                        the shares of each mixing key in use
 //! network.toml                               the configurations since the founding, if any
 //! restore                                    exists if the directory was restored from a copy
 //! rosters/<roster version>-<ceremony id>/    one for each ceremony that the server joined
@@ -39,7 +40,7 @@ const VOTE_NETWORK_FILE: &str = "network-id";
 
 #[derive(Clone, Debug)]
 pub struct KeyDirectory {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
 }
 
 /// The secrets that a server holds for one roster version, zeroized on drop.

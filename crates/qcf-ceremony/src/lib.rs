@@ -19,6 +19,7 @@ mod handover_size;
 mod key_directory;
 mod machine;
 mod message;
+mod mixing_shares;
 mod plan;
 mod progress;
 mod usability;

@@ -8,7 +8,7 @@ use std::{borrow::Cow, collections::BTreeSet};
 
 use crate::{
     Layout, LogId, MailboxQuery, MailboxSelector, Network, Schedule, VerifyError,
-    parameters::find_layout, registration::FUTURE_PERIOD_COUNT,
+    mixing::TableKind, parameters::find_layout, registration::FUTURE_PERIOD_COUNT,
 };
 
 pub const ARCHIVE_FLAG: u32 = 1 << 31;
@@ -30,9 +30,13 @@ pub fn get_archive(period: u32) -> u32 {
     ARCHIVE_FLAG | (period - period % ARCHIVE_PERIOD_COUNT).saturating_add(ARCHIVE_LIFETIME)
 }
 
-/// Returns whether the period or archive `period` is deleted.
-pub fn is_deleted(period: u32, first_retained_period: u32) -> bool {
-    period & !ARCHIVE_FLAG < first_retained_period
+/// Returns whether `table` is deleted with a period before `first_retained_period`.
+pub fn is_deleted(table: u32, first_retained_period: u32) -> bool {
+    match TableKind::from_table(table) {
+        TableKind::Mailboxes => table & !ARCHIVE_FLAG < first_retained_period,
+        TableKind::Manifests { period } => period < first_retained_period,
+        TableKind::Envelopes { .. } => false,
+    }
 }
 
 /// Returns the archives that are not deleted while `first_retained_period` is not, up to that of

@@ -14,11 +14,14 @@ use crate::{
     codec::{read_list, read_value},
     constants::{MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT},
     merkle::{LeafProof, Tree, hash_leaf},
+    mixing::Transaction,
 };
 
 /// Starts the encoding of a body with groups. No list of submissions has this length, so a body
 /// without groups keeps the encoding, and so the digest, that earlier releases gave it.
 const GROUPS_MARKER: [u8; 4] = [u8::MAX; 4];
+/// The same for a body with transactions, which precede the groups.
+const TRANSACTIONS_MARKER: [u8; 4] = (u32::MAX - 1).to_le_bytes();
 
 define_byte_array!(
     /// A random value that a client uses for one request.
@@ -37,6 +40,8 @@ pub struct Body {
     pub submissions: Vec<Submission>,
     /// Their records are appended after `submissions`.
     pub groups: Vec<Arc<RecordGroup>>,
+    /// They are applied after `groups`.
+    pub transactions: Vec<Arc<Transaction>>,
     /// The roots of the servers' trees of pending nonces; one for each server at most.
     pub nonce_roots: Vec<Digest>,
     /// Makes this block the last of its epoch.
@@ -52,6 +57,9 @@ pub struct NonceProof {
 
 impl BorshSerialize for Body {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.transactions.is_empty() {
+            (TRANSACTIONS_MARKER, &self.transactions).serialize(writer)?;
+        }
         if !self.groups.is_empty() {
             (GROUPS_MARKER, &self.groups).serialize(writer)?;
         }
@@ -69,7 +77,11 @@ impl BorshDeserialize for Body {
 impl Body {
     /// Refuses lists that are longer than a valid block's, and a change above `max_change_size`.
     pub fn read_limited(reader: &mut impl Read, max_change_size: usize) -> io::Result<Self> {
-        let (groups, length) = match read_value(reader)? {
+        let (transactions, prefix) = match read_value(reader)? {
+            TRANSACTIONS_MARKER => (Transaction::read_list(reader)?, read_value(reader)?),
+            prefix => (Vec::new(), prefix),
+        };
+        let (groups, length) = match prefix {
             GROUPS_MARKER => {
                 (read_list::<_, _, MAX_BLOCK_GROUP_COUNT>(reader)?, read_value(reader)?)
             }
@@ -77,6 +89,7 @@ impl Body {
         };
         Ok(Self {
             groups,
+            transactions,
             submissions: read_list::<_, _, MAX_BLOCK_RECORD_COUNT>(
                 &mut <[u8; 4]>::as_slice(&length).chain(&mut *reader),
             )?,
@@ -92,8 +105,11 @@ impl Body {
             .chain(grouped.map(|(log, record)| (*log, record)))
     }
 
+    /// Includes what the transactions append.
     pub fn count_records(&self) -> usize {
-        self.submissions.len() + self.groups.iter().map(|group| group.records.len()).sum::<usize>()
+        self.submissions.len()
+            + self.groups.iter().map(|group| group.records.len()).sum::<usize>()
+            + self.transactions.iter().map(|it| it.count_records()).sum::<usize>()
     }
 
     pub fn compute_digest(&self) -> Digest {

@@ -5,7 +5,7 @@ use std::{collections::HashSet, hash::Hash, ops::RangeInclusive};
 use qcf_crypto::CryptoError;
 
 pub use crate::field::Field;
-use crate::{ChangeError, Digest, ServerIndex, SlotError, envelope::Role};
+use crate::{ChangeError, Digest, ServerIndex, SlotError, envelope::Role, mixing::MixingError};
 
 /// Bytes or text that do not follow a format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +37,10 @@ pub enum VerifyError {
     Slot(#[from] SlotError),
     #[error("{0}")]
     Stream(#[from] StreamError),
+    #[error("{0}")]
+    Mixing(#[from] MixingError),
+    #[error("{0}")]
+    MixingProof(#[from] qcf_mixnet::MixnetError),
 
     // Rules for one field.
     #[error("{field} is {actual}, and must be {expected}")]

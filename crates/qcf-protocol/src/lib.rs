@@ -18,6 +18,7 @@ mod field;
 pub mod mailbox;
 pub mod merkle;
 pub mod message;
+pub mod mixing;
 pub mod network;
 pub mod oblivious;
 pub mod parameters;

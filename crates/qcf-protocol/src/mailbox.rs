@@ -132,13 +132,20 @@ impl HeadProof {
             VerifyError::PeriodNotRetained { period: log.period, time_ms: header.time_ms },
         )?;
         let mailbox_count = network.get_table_layout(header.epoch, log.period)?.get_mailbox_count();
-        PartialTree::new(
-            mailbox_count.into(),
-            log.mailbox.into(),
-            &[self.head.hash_leaf()],
-            &self.path,
-        )?
-        .verify(period_root)?;
+        self.verify_in_table(checkpoint, log, period_root, mailbox_count)
+    }
+
+    /// `checkpoint` commits to `table_root` as the root of the `log_count` heads of the table of `log`.
+    pub(crate) fn verify_in_table(
+        self,
+        checkpoint: &VerifiedCheckpoint,
+        log: LogId,
+        table_root: &Digest,
+        log_count: u32,
+    ) -> Result<VerifiedHead, VerifyError> {
+        let leaves = [self.head.hash_leaf()];
+        PartialTree::new(log_count.into(), log.mailbox.into(), &leaves, &self.path)?
+            .verify(table_root)?;
         Ok(VerifiedHead { log, checkpoint: checkpoint.clone(), proof: self })
     }
 }

@@ -13,6 +13,7 @@ use crate::{
         RECORD_SIZE, REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
     },
     envelope::{MixRequest, MixResponse},
+    mixing::{MixingRequest, MixingResponse},
     registration::{RegistrationRequest, RegistrationResponse},
 };
 
@@ -48,6 +49,7 @@ pub enum Request {
         slot: u64,
         min_time_ms: u64,
     },
+    Mixing(Box<MixingRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +69,7 @@ pub enum Response {
     ProbeShare(Vec<u8>),
     /// The number of records in the committed groups of a slot. It is the server's own claim.
     PassCount(u64),
+    Mixing(Box<MixingResponse>),
 }
 
 /// A checkpoint with the queried mailbox's head in each retained period, oldest first.
@@ -106,10 +109,12 @@ impl Request {
         }
     }
 
-    /// Returns whether this is a step of a send: a fresh checkpoint without a mailbox, or a record.
+    /// Returns whether this is a step of a send: a fresh checkpoint without a mailbox, a record, or an
+    /// envelope with its terms.
     pub fn is_send(&self) -> bool {
         match self {
             Self::Fresh(_, query) => query.0.is_empty(),
+            Self::Mixing(request) => !matches!(**request, MixingRequest::FindManifests { .. }),
             request => matches!(request, Self::Submit(_)),
         }
     }

@@ -7,6 +7,7 @@ use qcf_crypto::{
     ibe::{Ephemeral, G1Bytes, PreparedKey, SharedSecret},
     work::Work,
 };
+use qcf_mixnet::RecordParts;
 use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
@@ -150,6 +151,16 @@ impl Record {
     pub fn create_cover(point: &G1Bytes, expiry_s: u32, rng: &mut impl CryptoRng) -> Self {
         let (ciphertext, tag) = (rng.random(), rng.random());
         bytemuck::cast(Fields { expiry_s: expiry_s.to_le_bytes(), point: point.0, ciphertext, tag })
+    }
+
+    pub(crate) fn from_parts(parts: &RecordParts, expiry_s: u32) -> Self {
+        let RecordParts { point, ciphertext, tag, .. } = *parts;
+        bytemuck::cast(Fields { expiry_s: expiry_s.to_le_bytes(), point: point.0, ciphertext, tag })
+    }
+
+    pub(crate) fn to_parts(self, mailbox: u32) -> RecordParts {
+        let Fields { point, ciphertext, tag, .. } = bytemuck::cast(self);
+        RecordParts { mailbox, point: G1Bytes(point), ciphertext, tag }
     }
 
     /// Returns the last agreed time, in Unix seconds, at which a block may hold this record with work.

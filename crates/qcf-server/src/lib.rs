@@ -16,7 +16,7 @@ mod transition_fetcher;
 #[cfg(feature = "fault-injection")]
 pub use hooks::{Hooks, NoHooks};
 #[cfg(feature = "fault-injection")]
-pub use ledger::{Executed, Executor, InitialLogs, Ledger, execute_block, hash_group};
+pub use ledger::{Executed, Executor, InitialLogs, Ledger, MixingState, execute_block, hash_group};
 pub use process::run;
 #[cfg(feature = "fault-injection")]
 pub use process::run_with_hooks;

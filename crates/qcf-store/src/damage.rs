@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_protocol::LogId;
-use qcf_protocol::archive::is_deleted;
+use qcf_protocol::mixing::Retention;
 
 use crate::layout::EXTENT_RECORD_COUNT;
 
@@ -82,10 +82,10 @@ impl DamageList {
         state.repaired_count += 1;
     }
 
-    pub fn remove_deleted_periods(&self, first_period: u32) {
+    pub fn remove_deleted_periods(&self, retention: Retention) {
         let mut state = self.0.lock();
-        state.files.retain(|&period| !is_deleted(period, first_period));
-        state.extents.retain(|extent| !is_deleted(extent.log.period, first_period));
+        state.files.retain(|&period| !retention.is_deleted(period));
+        state.extents.retain(|extent| !retention.is_deleted(extent.log.period));
     }
 
     pub fn list_extents(&self) -> Vec<ExtentId> {

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
 use parking_lot::{Mutex, RwLock};
 use qcf_protocol::{
     Digest, Frontier, Head, LogId, Record, archive::is_deleted, merkle::list_proof_subtrees,
+    mixing::Retention,
 };
 
 use crate::{
@@ -45,8 +46,7 @@ pub struct Store {
 
 #[derive(Clone)]
 struct Periods {
-    /// Earlier periods are deleted.
-    first: u32,
+    retention: Retention,
     files: BTreeMap<u32, Arc<Period>>,
 }
 
@@ -71,7 +71,7 @@ impl Store {
         remove_period_files(&directory, |number| !files.contains_key(&number))?;
         truncate_deletion_marks(&directory)?;
         let metadata = snapshot.metadata.clone();
-        let periods = Periods { first, files }.into();
+        let periods = Periods { retention: first.into(), files }.into();
         let (creation_lock, published) = (().into(), snapshot.into());
         Ok((Self { directory, damage, periods, creation_lock, published }, metadata))
     }
@@ -173,15 +173,15 @@ impl Store {
     }
 
     /// Syncs every append that finished before the call, then atomically publishes the lengths with
-    /// `metadata` and deletes the periods before `first_period`, with their archives. Appends and reads
+    /// `metadata` and deletes the tables that `retention` excludes. Appends and reads
     /// continue meanwhile, so the next [`Self::open`] may also find records that were appended during the
     /// call.
-    pub fn snapshot(&self, first_period: u32, metadata: &[u8]) -> Result<()> {
-        let mut published = self.published.lock();
-        self.close_periods(first_period);
+    pub fn snapshot(&self, retention: impl Into<Retention>, metadata: &[u8]) -> Result<()> {
+        let (mut published, retention) = (self.published.lock(), retention.into());
+        self.close_periods(retention);
         published.metadata = Some(metadata.to_vec());
         self.publish(&mut published)?;
-        remove_period_files(&self.directory, |number| is_deleted(number, first_period))?;
+        remove_period_files(&self.directory, |number| retention.is_deleted(number))?;
         let marks = self.directory.list_numbers(DELETION_PREFIX)?;
         marks
             .iter()
@@ -198,7 +198,7 @@ impl Store {
         let Some(number) = numbers.into_iter().find(|&number| is_obsolete(number)) else {
             return Ok(false);
         };
-        self.close_periods(first_period);
+        self.close_periods(first_period.into());
         // Without this mark, the next start would take the missing files for damage.
         let mark_name = format!("{DELETION_PREFIX}{first_period}");
         self.directory.rename_file(&format_name(number), &mark_name)?;
@@ -253,7 +253,7 @@ impl Store {
             Some(_) if head.length <= extent.get_start() => Ok(false),
             Some(period) => period.repair_extent(extent, head, copies),
             None => {
-                self.damage.remove_deleted_periods(self.periods.read().first);
+                self.damage.remove_deleted_periods(self.periods.read().retention);
                 Ok(true)
             }
         }
@@ -294,24 +294,26 @@ impl Store {
         self.periods.read().files.clone()
     }
 
-    fn close_periods(&self, first_period: u32) {
+    fn close_periods(&self, retention: Retention) {
         {
             let _guard = self.creation_lock.lock();
             let mut periods = self.periods.write();
-            periods.first = periods.first.max(first_period);
-            periods.files.retain(|&number, _| !is_deleted(number, first_period));
+            let Retention { first_period, expiry_cutoff_ms } = &mut periods.retention;
+            *first_period = retention.first_period.max(*first_period);
+            *expiry_cutoff_ms = retention.expiry_cutoff_ms.max(*expiry_cutoff_ms);
+            periods.files.retain(|&number, _| !retention.is_deleted(number));
         }
-        self.damage.remove_deleted_periods(first_period);
+        self.damage.remove_deleted_periods(retention);
     }
 
     fn publish(&self, snapshot: &mut Snapshot) -> Result<()> {
-        let Periods { first, files } = self.periods.read().clone();
+        let Periods { retention, files } = self.periods.read().clone();
         let periods = files.iter().map(|(&number, period)| Ok((number, period.sync()?)));
         let periods = periods.collect::<Result<_>>()?;
         if files.keys().any(|number| !snapshot.periods.contains_key(number)) {
             self.directory.sync()?;
         }
-        (snapshot.first_period, snapshot.periods) = (first, periods);
+        (snapshot.first_period, snapshot.periods) = (retention.first_period, periods);
         snapshot.save(&self.directory)
     }
 
@@ -320,7 +322,7 @@ impl Store {
     }
 
     pub fn is_deleted(&self, period: u32) -> bool {
-        is_deleted(period, self.periods.read().first)
+        self.periods.read().retention.is_deleted(period)
     }
 
     fn get_or_create_period(&self, number: u32) -> Result<Option<Arc<Period>>> {

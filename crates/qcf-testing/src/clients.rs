@@ -56,8 +56,10 @@ impl Cluster {
                 None => {}
             }
         }
-        self.release_ended_slot();
-        self.run_exit();
+        if !self.network.get_config().parameters.has_server_mixing {
+            self.release_ended_slot();
+            self.run_exit();
+        }
         if now_ms < self.clients.next_send_ms {
             return;
         }
@@ -194,13 +196,9 @@ impl Cluster {
         &mut self,
         request: impl FnOnce(ReplicaHandle) -> F,
     ) {
-        let replicas =
-            self.list_members().into_iter().filter_map(|server| self.get_replica(server));
-        let replicas: Vec<_> =
-            replicas.filter(|replica| replica.get_serving_tip().is_ok()).cloned().collect();
-        if let Some(replica) = replicas.choose(&mut self.rng) {
+        if let Some(replica) = self.choose_serving_replica() {
             let deadline_ms = self.get_time_ms() + REQUEST_TIMEOUT_MS;
-            self.clients.requests.push((deadline_ms, request(replica.clone()).boxed()));
+            self.clients.requests.push((deadline_ms, request(replica).boxed()));
         }
     }
 

@@ -54,6 +54,10 @@ pub struct Setup {
     /// At 4 or less, any increasing counters are valid work, which costs as much to verify.
     pub record_difficulty: u32,
     pub challenge_difficulty: u32,
+    /// Whether the servers mix, in place of the simulated exit.
+    pub has_server_mixing: bool,
+    pub slot_s: u32,
+    pub cover_per_mailbox_per_hour: u32,
     pub tuning: Tuning,
 }
 
@@ -68,6 +72,7 @@ pub struct Cluster {
     pub servers: Vec<Server>,
     pub peers: Arc<Mutex<PeerNetwork>>,
     pub clients: Clients,
+    pub sends: Vec<crate::senders::Send>,
     pub exit: Exit,
     /// Each with its server.
     pub attacks: Vec<(usize, Box<dyn Attack>)>,
@@ -111,6 +116,9 @@ impl Setup {
             pass_limit_per_s: 1_000_000,
             record_difficulty: 4,
             challenge_difficulty: Parameters::new(2).challenge_difficulty,
+            has_server_mixing: false,
+            slot_s: SlotSettings::LOCAL.slot_s,
+            cover_per_mailbox_per_hour: SlotSettings::LOCAL.cover_per_mailbox_per_hour,
             tuning: Tuning::default(),
         }
     }
@@ -118,6 +126,15 @@ impl Setup {
     /// With periods of the default length, and a registration whose work is quick to solve.
     pub fn for_real_clients(roster_size: usize) -> Self {
         Self { period_ms: DEFAULT_PERIOD_MS, challenge_difficulty: 4, ..Self::new(roster_size) }
+    }
+
+    /// Like [`Self::for_real_clients`], with servers that mix, and 5 rows of cover in each batch.
+    pub fn for_mixing(roster_size: usize) -> Self {
+        Self {
+            has_server_mixing: true,
+            cover_per_mailbox_per_hour: 3600,
+            ..Self::for_real_clients(roster_size)
+        }
     }
 
     /// Starts the founders and runs `scenario`.
@@ -139,9 +156,19 @@ impl Setup {
 impl Cluster {
     fn new(setup: Setup, context: deterministic::Context) -> Self {
         let schedule = Schedule { start_ms: START_MS, period_ms: setup.period_ms };
-        let Setup { record_difficulty, pass_limit_per_s, .. } = setup;
-        let settings = SlotSettings { record_difficulty, pass_limit_per_s, ..SlotSettings::LOCAL };
-        let parameters = Parameters::new(setup.mailbox_bits).with_mixes(create_mixes(2), settings);
+        let Setup {
+            slot_s, record_difficulty, pass_limit_per_s, cover_per_mailbox_per_hour, ..
+        } = setup;
+        let settings = SlotSettings {
+            slot_s,
+            record_difficulty,
+            pass_limit_per_s,
+            cover_per_mailbox_per_hour,
+        };
+        let parameters = match setup.has_server_mixing {
+            true => Parameters::new(setup.mailbox_bits).with_server_mixing(settings),
+            false => Parameters::new(setup.mailbox_bits).with_mixes(create_mixes(2), settings),
+        };
         let parameters =
             Parameters { challenge_difficulty: setup.challenge_difficulty, ..parameters };
         let create_keys =
@@ -172,6 +199,7 @@ impl Cluster {
             servers: keys.servers.iter().map(create_server).collect(),
             peers: Arc::new(PeerNetwork::new(identity_keys, StdRng::from_rng(&mut rng)).into()),
             clients: Clients::default(),
+            sends: Vec::new(),
             exit: Exit::default(),
             attacks: Vec::new(),
             history: History::default(),
@@ -430,6 +458,7 @@ impl Cluster {
             }
         }
         self.run_clients();
+        self.run_senders();
     }
 }
 

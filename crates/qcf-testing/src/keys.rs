@@ -1,10 +1,11 @@
 //! The key directory of a simulated server, in memory. Every change is durable at once.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
+use qcf_mixnet::KeyShares;
 use qcf_protocol::{CompactTransition, Config, Network, Roster, testing::TestServer};
 use qcf_server::replica::{KeySource, LossHeight};
 
@@ -16,6 +17,7 @@ pub struct KeyFiles {
     /// Unreadable roster keys load as absent ones.
     pub is_unreadable: bool,
     pub pending: Option<PendingHandover>,
+    pub mixing_shares: BTreeMap<u64, KeyShares>,
     pub restore_mark: Option<RestoreMark>,
     pub loss_height: Option<LossHeight>,
 }
@@ -68,6 +70,20 @@ impl KeySource for SimulatedKeys {
 
     fn save_loss_height(&self, height: Option<LossHeight>) -> anyhow::Result<()> {
         self.files.lock().loss_height = height;
+        Ok(())
+    }
+
+    fn load_mixing_shares(&self, key_number: u64) -> anyhow::Result<Option<KeyShares>> {
+        Ok(self.files.lock().mixing_shares.get(&key_number).cloned())
+    }
+
+    fn save_mixing_shares(&self, key_number: u64, shares: &KeyShares) -> anyhow::Result<()> {
+        self.files.lock().mixing_shares.insert(key_number, shares.clone());
+        Ok(())
+    }
+
+    fn erase_mixing_shares(&self, is_unused: &dyn Fn(u64) -> bool) -> anyhow::Result<()> {
+        self.files.lock().mixing_shares.retain(|&number, _| !is_unused(number));
         Ok(())
     }
 

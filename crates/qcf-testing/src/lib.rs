@@ -20,6 +20,7 @@ pub mod limits;
 pub mod machine;
 pub mod network;
 pub mod operators;
+pub mod senders;
 pub mod task;
 pub mod transport;
 pub mod user;

@@ -73,6 +73,7 @@ impl Equivocate {
             }
             ProposalMessage::Compact(compact) => {
                 let body = Body {
+                    transactions: Vec::new(),
                     submissions: compact.submissions.clone(),
                     groups: compact
                         .groups

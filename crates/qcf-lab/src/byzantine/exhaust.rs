@@ -232,7 +232,11 @@ impl Behavior for Exhaust {
                 QueryResponse::Extent(_) => {
                     *response = builder.create_response(Large::ExtentResponse)
                 }
-                QueryResponse::Blocks(_) | QueryResponse::Summary(_) => return false,
+                QueryResponse::Blocks(_)
+                | QueryResponse::Summary(_)
+                | QueryResponse::Transactions(_)
+                | QueryResponse::Mixing(_)
+                | QueryResponse::Blob(_) => return false,
                 // No checkpoint reaches this bound, so the signature is never verified.
                 QueryResponse::Attestation { view_bound, .. } => *view_bound = u64::MAX,
             }
@@ -497,6 +501,7 @@ impl<'a> MessageBuilder<'a> {
         let body = Body {
             submissions: self.factory.create_batch(MAX_BLOCK_RECORD_COUNT),
             groups: Vec::new(),
+            transactions: Vec::new(),
             nonce_roots: Vec::new(),
             change: Some(self.create_change().into()),
         };
@@ -510,6 +515,7 @@ impl<'a> MessageBuilder<'a> {
             header,
             submissions: Vec::new(),
             groups: Vec::new(),
+            transactions: Vec::new(),
             nonce_roots: Vec::new(),
             change: None,
         }

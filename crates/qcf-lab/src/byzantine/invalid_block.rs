@@ -353,7 +353,7 @@ mod tests {
             (Arc::new(Ledger::create_genesis(network)), factory.create_submission(0));
         let first = Template { network, parent: &genesis, view: 1, time_ms, factory };
         let block = Arc::new(first.execute_unchecked(vec![committed.clone()]).unwrap());
-        let parent = execute_block(network, &genesis, &block, |_, _| false).unwrap().ledger;
+        let parent = execute_block(network, &genesis, &block, |_, _| None).unwrap().ledger;
         let committed_key = to_record_key(&committed.compute_id());
         let stock = Stock {
             paid_records: [factory.create_paid(), factory.create_paid()].into(),
@@ -367,7 +367,9 @@ mod tests {
             let twin = Arc::new(template.create_twin(defect, &stock).unwrap());
             let Block { header, body } = &*twin;
             let ledger = if defect == BlockDefect::WrongParent { &genesis } else { &parent };
-            let result = execute_block(network, ledger, &twin, |key, _| *key == committed_key);
+            let result = execute_block(network, ledger, &twin, |key, _| {
+                (*key == committed_key).then_some(0)
+            });
             let is_work_valid = |submission: &Submission| {
                 submission.work.is_none_or(|work| {
                     work.verify(&submission.compute_id(), FREE_RECORD_DIFFICULTY)

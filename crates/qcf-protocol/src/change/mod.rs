@@ -17,6 +17,7 @@ use crate::{
     codec::encode,
     constants::{MAX_CHANGE_SIZE, MAX_SLOT_HISTORY_SIZE},
     error::{Field, require, require_equal},
+    mixing::MixingError,
 };
 
 /// An operator key signs [`Proposal::compute_digest`] under this label.
@@ -149,6 +150,10 @@ impl Proposal {
             return Err(ChangeError::Expired { expiry_ms, time_ms }.into());
         }
         self.parameters.validate(network.get_genesis().max_mailbox_bits)?;
+        require(
+            self.parameters.has_server_mixing || !network.get_config().parameters.has_server_mixing,
+            MixingError::MixesAfterServerMixing,
+        )?;
         let is_changed = |&period: &u32| {
             let (old, new) = (
                 network.get_config().parameters.get_layout(period),

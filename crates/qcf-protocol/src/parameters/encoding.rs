@@ -3,6 +3,7 @@
 //! Version 1 is frozen: its bytes enter network ids, transitions and approvals. It starts with
 //! `overall_allowance_per_s`, which is never 0, so later versions start with 0 and their number.
 //! Version 3 is version 2 with a list of relays, and is used only if that list has an entry.
+//! Version 4 has the fields of version 3, and its list may be empty.
 
 use std::{
     collections::BTreeSet,
@@ -22,6 +23,7 @@ use crate::{
 const VERSION_MARKER: u32 = 0;
 const SLOT_VERSION: u8 = 2;
 const RELAY_VERSION: u8 = 3;
+const SERVER_MIXING_VERSION: u8 = 4;
 
 /// The fields of all versions. Version 1 has no `version`.
 #[derive(Serialize, Deserialize)]
@@ -54,6 +56,7 @@ impl Parameters {
     fn get_version(&self) -> u8 {
         match (self.is_legacy(), self.relays.is_empty()) {
             (true, _) => 1,
+            _ if self.has_server_mixing => SERVER_MIXING_VERSION,
             (false, true) => SLOT_VERSION,
             (false, false) => RELAY_VERSION,
         }
@@ -68,7 +71,7 @@ impl BorshSerialize for Parameters {
             let prefix =
                 (VERSION_MARKER, self.get_version(), self.get_slot_settings(), &self.mixes);
             borsh::to_writer(&mut *writer, &prefix)?;
-            if !self.relays.is_empty() {
+            if self.get_version() >= RELAY_VERSION {
                 borsh::to_writer(&mut *writer, &self.relays)?;
             }
         }
@@ -86,11 +89,12 @@ impl BorshDeserialize for Parameters {
                 let settings = read_value(reader)?;
                 let mixes = read_list::<_, _, MAX_MIX_COUNT>(reader)?;
                 let relays = match version {
-                    RELAY_VERSION => read_list::<_, _, MAX_RELAY_COUNT>(reader)?,
-                    _ => Vec::new(),
+                    SLOT_VERSION => Vec::new(),
+                    _ => read_list::<_, _, MAX_RELAY_COUNT>(reader)?,
                 };
                 check_relay_version(version, &relays).map_err(io::Error::other)?;
-                Self { relays, ..Self::new(0).with_mixes(mixes, settings) }
+                let has_server_mixing = version == SERVER_MIXING_VERSION;
+                Self { relays, has_server_mixing, ..Self::new(0).with_mixes(mixes, settings) }
             }
             overall => Self::create_legacy(overall, read_value(reader)?, read_value(reader)?),
         };
@@ -173,19 +177,28 @@ impl TryFrom<TextFields> for Parameters {
             relays,
             ..
         } = fields;
-        Ok(Self { challenge_difficulty, dkim_domains, intake_addresses, layouts, relays, ..prefix })
+        let has_server_mixing = version == SERVER_MIXING_VERSION;
+        Ok(Self {
+            challenge_difficulty,
+            dkim_domains,
+            intake_addresses,
+            layouts,
+            relays,
+            has_server_mixing,
+            ..prefix
+        })
     }
 }
 
 fn check_version(version: u8) -> Result<(), String> {
     match version {
-        SLOT_VERSION | RELAY_VERSION => Ok(()),
+        SLOT_VERSION..=SERVER_MIXING_VERSION => Ok(()),
         _ => Err(format!("parameters of version {version} are not supported by this release")),
     }
 }
 
 fn check_relay_version(version: u8, relays: &[RelayEntry]) -> Result<(), String> {
-    if relays.is_empty() == (version == RELAY_VERSION) {
+    if version != SERVER_MIXING_VERSION && relays.is_empty() == (version == RELAY_VERSION) {
         return Err(format!("parameters of version {version} cannot list {} relays", relays.len()));
     }
     Ok(())

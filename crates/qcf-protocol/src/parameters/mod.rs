@@ -17,6 +17,7 @@ use crate::{
         MIN_USERS_PER_MAILBOX,
     },
     error::{Field, require_distinct, require_equal, require_increase, require_range},
+    mixing::{MAX_COVER_COUNT, compute_cover_count},
 };
 
 const DEFAULT_CHALLENGE_DIFFICULTY: u32 = 1024;
@@ -43,6 +44,10 @@ pub struct Parameters {
     pub cover_per_mailbox_per_hour: u32,
     /// In the order from which routes follow.
     pub mixes: Vec<MixDescriptor>,
+    /// Marks version 4: the servers [mix](crate::mixing), and `mixes` is empty. It gains privacy and
+    /// delivery while any f servers fail. It is off in every default, because it has not been tested
+    /// against lying servers; turn it on for those tests. See `journal/server-mixing.md`.
+    pub has_server_mixing: bool,
     /// Empty until a change replaces the relays of the network files.
     pub relays: Vec<RelayEntry>,
     /// The mean number of Argon2id evaluations for the challenge mails of one registration.
@@ -105,6 +110,7 @@ impl Parameters {
             pass_limit_per_s,
             cover_per_mailbox_per_hour,
             mixes: Vec::new(),
+            has_server_mixing: false,
             relays: Vec::new(),
             challenge_difficulty: DEFAULT_CHALLENGE_DIFFICULTY,
             dkim_domains: BTreeSet::new(),
@@ -119,7 +125,7 @@ impl Parameters {
         Self { legacy_allowances, slot_s: 0, record_difficulty, ..Self::new(0) }
     }
 
-    /// Returns these parameters in the latest version, with `mixes` and `settings`.
+    /// Returns these parameters with `mixes` and `settings`.
     pub fn with_mixes(self, mixes: Vec<MixDescriptor>, settings: SlotSettings) -> Self {
         let SlotSettings {
             slot_s,
@@ -136,6 +142,11 @@ impl Parameters {
             mixes,
             ..self
         }
+    }
+
+    /// Returns these parameters in version 4, with `settings`.
+    pub fn with_server_mixing(self, settings: SlotSettings) -> Self {
+        Self { has_server_mixing: true, ..self.with_mixes(Vec::new(), settings) }
     }
 
     /// Returns whether these parameters have version 1.
@@ -190,6 +201,11 @@ impl Parameters {
             self.pass_limit_per_s.into(),
             min_limit..=MAX_PASS_LIMIT_PER_S,
         )?;
+        if self.has_server_mixing {
+            let cover_count = compute_cover_count(&self.get_slot_settings(), mailbox_count);
+            require_range(Field::CoverCount, cover_count, 0..=MAX_COVER_COUNT.into())?;
+            require_equal(Field::MixCount, self.mixes.len(), 0)?;
+        }
         require_range(Field::MixCount, self.mixes.len(), 0..=MAX_MIX_COUNT)?;
         self.mixes.iter().try_for_each(MixDescriptor::validate)?;
         let keys = self.mixes.iter().map(|mix| mix.identity_key);

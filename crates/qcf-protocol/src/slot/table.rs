@@ -1,9 +1,12 @@
 //! Looks up slots by number, by time and by a record's expiry.
 
+use std::ops::Range;
+
 use super::{LATE_BATCH_FLAG, MixDescriptor, Slot, SlotError, WorkTerms, history::SlotTerms};
 use crate::{
-    Config, Network, Schedule,
+    Config, Layout, Network, Schedule,
     constants::{MIN_OFFER_LEAD_MS, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
+    mixing::{MAX_COVER_COUNT, MixingSlot, compute_cover_count},
     parameters::find_layout,
 };
 
@@ -28,12 +31,7 @@ pub(super) struct SlotSpan<'a> {
 impl Network {
     /// Also finds a slot that expired in an earlier epoch.
     pub fn get_slot(&self, number: u64) -> Result<Slot, SlotError> {
-        let has_slot =
-            |table: &SlotTable| table.terms.first().is_some_and(|terms| terms.first_slot <= number);
-        let (layouts, table) =
-            self.list_slot_tables().rfind(|(_, table)| has_slot(table)).ok_or(SlotError::NoMix)?;
-        let SlotSpan { start_ms, end_ms, terms, .. } =
-            table.find_span(number).ok_or(SlotError::Unknown { number })?;
+        let (layouts, SlotSpan { start_ms, end_ms, terms, .. }) = self.find_slot_span(number)?;
         let (entry, exit) =
             select_route(number, terms.mix_keys.len() as u64).ok_or(SlotError::NoMix)?;
         let (period, settings) = (self.get_schedule().get_period(end_ms), terms.settings);
@@ -50,6 +48,37 @@ impl Network {
             cover_per_mailbox_per_hour: settings.cover_per_mailbox_per_hour,
             mailbox_count: find_layout(layouts, period).get_mailbox_count(),
         })
+    }
+
+    /// Returns the slot `number` of a network whose servers mix.
+    pub fn get_mixing_slot(&self, number: u64) -> Result<MixingSlot, SlotError> {
+        if !self.get_config().parameters.has_server_mixing {
+            return Err(SlotError::NoMix);
+        }
+        let (layouts, SlotSpan { start_ms, end_ms, terms, .. }) = self.find_slot_span(number)?;
+        let period = self.get_schedule().get_period(end_ms);
+        let mailbox_count = find_layout(layouts, period).get_mailbox_count();
+        // Terms from before the servers mixed have no such limit.
+        let cover_count =
+            compute_cover_count(&terms.settings, mailbox_count).min(MAX_COVER_COUNT.into());
+        Ok(MixingSlot {
+            number,
+            start_ms,
+            end_ms,
+            period,
+            expiry_s: compute_expiry_s(self.get_schedule(), period, end_ms),
+            record_difficulty: terms.settings.record_difficulty,
+            mailbox_count,
+            cover_count: cover_count as u32,
+        })
+    }
+
+    /// Returns the slots that take envelopes in a block at `time_ms`: the current one, and those that
+    /// end by the [horizon](Self::get_offer_horizon_ms).
+    pub fn get_open_slots(&self, time_ms: u64) -> Range<u64> {
+        let find_number =
+            |time_ms| self.get_slot_table().find_span_at(time_ms).map_or(0, |span| span.number);
+        find_number(time_ms)..find_number(self.get_offer_horizon_ms(time_ms))
     }
 
     /// Returns whether `mix` is on the route of a slot that ends after `time_ms`, and before the latest
@@ -120,6 +149,14 @@ impl Network {
             start_ms,
             difficulty,
         })
+    }
+
+    fn find_slot_span(&self, number: u64) -> Result<(&[Layout], SlotSpan<'_>), SlotError> {
+        let has_slot =
+            |table: &SlotTable| table.terms.first().is_some_and(|terms| terms.first_slot <= number);
+        let (layouts, table) =
+            self.list_slot_tables().rfind(|(_, table)| has_slot(table)).ok_or(SlotError::NoMix)?;
+        Ok((layouts, table.find_span(number).ok_or(SlotError::Unknown { number })?))
     }
 }
 

@@ -19,7 +19,7 @@ impl Ledger {
         logs: InitialLogs,
     ) -> qcf_store::Result<Self> {
         let layout = network.get_genesis().config.parameters.get_layout(0);
-        let mut mailboxes = PeriodState::create_empty(0, layout).mailboxes;
+        let mut mailboxes = PeriodState::create_empty(0, layout.get_mailbox_count()).mailboxes;
         for (index, records) in logs {
             let mailbox = Arc::make_mut(&mut mailboxes[index as usize]);
             let leaves = Vec::from_iter(records.iter().map(Record::hash_leaf));

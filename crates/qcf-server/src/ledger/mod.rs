@@ -8,6 +8,7 @@ mod beacons;
 mod control;
 mod executor;
 mod initial;
+pub mod mixing;
 #[cfg(test)]
 mod pass_tests;
 mod record_index;
@@ -18,17 +19,19 @@ mod tests;
 use std::sync::Arc;
 
 use control::Control;
-pub use executor::{Executed, Executor, Invalid, RecordHashes, execute_block, hash_group};
+pub use executor::{Append, Executed, Executor, Invalid, RecordHashes, execute_block, hash_group};
 pub use initial::InitialLogs;
+pub use mixing::{MixingState, ProofContext};
 use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
-    Digest, Frontier, Head, HeadProof, Layout, LogId, Network, Slot, WorkTerms,
+    Digest, Frontier, Head, HeadProof, LogId, Network, Slot, WorkTerms,
     archive::is_archive,
     beacon::{Beacon, BeaconProof},
     merkle::Tree,
+    mixing::{Envelope, MixingError, MixingProof, Retention, TableKind, Transaction},
 };
 pub use record_index::{
-    IndexChecksum, IndexEntry, IndexUpdate, RecordIndex, RecordKey, to_record_key,
+    IndexChecksum, IndexEntry, IndexKey, IndexUpdate, RecordIndex, RecordKey, to_record_key,
 };
 pub use summary::Summary;
 
@@ -41,13 +44,15 @@ pub struct Ledger {
     pub view: u64,
     pub height: u64,
     pub time_ms: u64,
-    /// The [cutoff](qcf_protocol::Schedule::get_expiry_cutoff_ms) at `time_ms`.
+    /// The earliest expiry of a record that a later block can append.
     pub expiry_cutoff_ms: u64,
     pub config_digest: Digest,
     control: Control,
-    /// That of `control`, which takes too long to hash for each client.
+    /// Those of `control`, which takes too long to hash for each client.
     pub beacon_proof: Option<BeaconProof>,
-    /// The retained periods, oldest first, and then the notice archives.
+    pub mixing_proof: Option<Arc<MixingProof>>,
+    /// The retained periods, oldest first, then the notice archives, and then the tables of mixing in
+    /// ascending order.
     periods: Vec<Arc<PeriodState>>,
 }
 
@@ -77,6 +82,7 @@ impl Ledger {
             config_digest: network.get_genesis().config.compute_digest(),
             control: Control::default(),
             beacon_proof: None,
+            mixing_proof: None,
             periods: Vec::new(),
         }
     }
@@ -92,8 +98,15 @@ impl Ledger {
 
     /// Returns the retained archives if `are_archives`, and else the periods, oldest first.
     pub fn list_tables(&self, are_archives: bool) -> impl Iterator<Item = u32> {
-        let periods = self.periods.iter().map(|state| state.period);
+        let periods =
+            self.periods.iter().filter(|state| state.holds_mailboxes()).map(|state| state.period);
         periods.filter(move |period| is_archive(*period) == are_archives)
+    }
+
+    /// Returns the tables that a snapshot of this state keeps.
+    pub fn get_retention(&self) -> Retention {
+        let first_period = self.list_periods().next().unwrap_or(0);
+        Retention { first_period, expiry_cutoff_ms: self.expiry_cutoff_ms }
     }
 
     pub fn count_logs(&self) -> usize {
@@ -133,6 +146,49 @@ impl Ledger {
         self.control.get_pass_count(slot.number) + record_count as u64 <= slot.pass_limit
     }
 
+    pub fn get_mixing(&self) -> Option<&MixingState> {
+        self.control.mixing.as_ref()
+    }
+
+    /// Checks that a block at `time_ms` may apply `transaction` to this state, whose index
+    /// `find_position` reads. Returns what its proofs must be verified against.
+    pub fn check_transaction(
+        &self,
+        network: &Network,
+        time_ms: u64,
+        transaction: &Transaction,
+        find_position: impl Fn(&RecordKey, u32) -> Option<u64>,
+    ) -> Result<ProofContext, Invalid> {
+        let mixing = self.get_mixing().ok_or(MixingError::NotEnabled)?;
+        let context = mixing.check_transaction(network, time_ms, transaction)?;
+        for key in transaction.list_envelopes().iter().map(Envelope::compute_key) {
+            // The work does not name the slot, so every table may hold its first use.
+            let is_repeated = |&table: &u32| match TableKind::from_table(table) {
+                TableKind::Envelopes { expiry_s } => {
+                    find_position(&to_record_key(&key), expiry_s).is_some()
+                }
+                _ => false,
+            };
+            if mixing.tables.keys().any(is_repeated) {
+                return Err(MixingError::RepeatedEnvelope.into());
+            }
+        }
+        Ok(context)
+    }
+
+    /// Ends a block: moves the cutoff, deletes the tables of mixing that have expired, and enters the
+    /// roots of the others in the control state.
+    fn update_mixing_tables(&mut self, network: &Network) {
+        self.expiry_cutoff_ms = self.control.get_expiry_cutoff_ms(network, self.time_ms);
+        let retention = self.get_retention();
+        if let Some(mixing) = &mut self.control.mixing {
+            self.periods
+                .retain(|state| state.holds_mailboxes() || !retention.is_deleted(state.period));
+            let tables = self.periods.iter().filter(|state| !state.holds_mailboxes());
+            mixing.tables = tables.map(|state| (state.period, state.table.get_root())).collect();
+        }
+    }
+
     fn get_period(&self, period: u32) -> Option<&Arc<PeriodState>> {
         self.periods.iter().find(|state| state.period == period)
     }
@@ -147,10 +203,14 @@ impl PeriodState {
         }
     }
 
-    fn create_empty(period: u32, layout: &Layout) -> Self {
+    fn create_empty(period: u32, log_count: u32) -> Self {
         let frontier = Frontier::default();
         let head = Head { length: 0, root: frontier.compute_root(), allowance_full_us: 0 };
         let empty = Arc::new(Mailbox { frontier, head });
-        Self::new(period, vec![empty; layout.get_mailbox_count() as usize])
+        Self::new(period, vec![empty; log_count as usize])
+    }
+
+    fn holds_mailboxes(&self) -> bool {
+        TableKind::from_table(self.period) == TableKind::Mailboxes
     }
 }

@@ -106,7 +106,7 @@ fn a_group_skips_its_repeats_and_needs_one_new_record() {
     let groups = [group.clone(), group];
     assert_refused!(chain.append_groups(END_MS, &groups), Invalid::ReplayedGroup { slot: 0 });
     let executed = chain.append_groups(END_MS, &groups[1..]).unwrap();
-    let placed = executed.list_placements().map(|(_, record, _, position)| (*record, position));
+    let placed = executed.list_appends().map(|append| (append.record, append.position));
     assert_eq!(Vec::from_iter(placed), [(groups[0].records[0].1, 1)]);
     assert_refused!(
         chain.append_groups(END_MS + 1, &groups[1..]),

@@ -1,11 +1,14 @@
-//! The committed records that a later block could hold, so that a replay is recognized. Each
-//! `time_ms` here is a [cutoff](qcf_protocol::Schedule::get_expiry_cutoff_ms).
+//! The committed records and envelopes that a later block could hold, so that a replay is recognized.
+//! Each `time_ms` here is a ledger's `expiry_cutoff_ms`.
 
 use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Digest, LogId, Network, constants::PAGE_RECORD_COUNT, record::compute_record_id,
+    Digest, LogId, Network, Record,
+    constants::PAGE_RECORD_COUNT,
+    mixing::{ENVELOPE_RECORD_COUNT, StoredEnvelope, TableKind},
+    record::compute_record_id,
 };
 use qcf_store::Store;
 
@@ -14,6 +17,8 @@ use super::Ledger;
 /// The first half of a record's id. Only a sender can find two records with one key, and loses the
 /// second.
 pub type RecordKey = [u8; 16];
+/// A key with its expiry.
+pub type IndexKey = (RecordKey, u32);
 
 pub fn to_record_key(id: &Digest) -> RecordKey {
     *id.0.first_chunk().expect("a digest has 32 bytes")
@@ -82,8 +87,14 @@ impl RecordIndex {
         let (mut index, mut result) = (Self::default(), Ok(()));
         let cutoff_ms = ledger.expiry_cutoff_ms;
         // A record that expired this long ago entered its log before every unexpired one.
-        let horizon_ms = cutoff_ms.saturating_sub(network.get_max_record_lifetime_ms());
+        let late_expiry_ms = ledger.get_mixing().and_then(|mixing| mixing.find_late_expiry_ms());
+        let horizon_ms = (cutoff_ms.min(late_expiry_ms.unwrap_or(u64::MAX)))
+            .saturating_sub(network.get_max_record_lifetime_ms());
         for state in &ledger.periods {
+            let kind = TableKind::from_table(state.period);
+            if matches!(kind, TableKind::Manifests { .. }) {
+                continue;
+            }
             for (mailbox, contents) in (0..).zip(&state.mailboxes) {
                 let log = LogId { period: state.period, mailbox };
                 let (first_position, mut end) = (base.get_length(log), contents.head.length);
@@ -97,20 +108,15 @@ impl RecordIndex {
                             break;
                         }
                     };
-                    for (position, record) in
-                        (start..).zip(&records).filter(|(_, record)| !record.is_expired(cutoff_ms))
-                    {
-                        index.insert(
-                            to_record_key(&compute_record_id(log, &record.hash_leaf())),
-                            record.get_expiry_s(),
-                            position,
-                        );
+                    for (position, record) in (start..).zip(&records) {
+                        if let Some((key, expiry_s)) = derive_key(log, position, record, cutoff_ms)
+                        {
+                            index.insert(key, expiry_s, position);
+                        }
                     }
-                    end = if records.iter().any(|record| record.is_expired(horizon_ms)) {
-                        first_position
-                    } else {
-                        start
-                    };
+                    let is_past_horizon = kind == TableKind::Mailboxes
+                        && records.iter().any(|record| record.is_expired(horizon_ms));
+                    end = if is_past_horizon { first_position } else { start };
                 }
             }
         }
@@ -172,6 +178,20 @@ impl Bucket {
             self.checksum =
                 self.checksum.wrapping_add(u128::from_le_bytes(key).wrapping_mul(factor));
         }
+    }
+}
+
+/// Returns `None` for a record that the index omits at `time_ms`.
+fn derive_key(log: LogId, position: u64, record: &Record, time_ms: u64) -> Option<IndexKey> {
+    match TableKind::from_table(log.period) {
+        TableKind::Mailboxes if !record.is_expired(time_ms) => Some((
+            to_record_key(&compute_record_id(log, &record.hash_leaf())),
+            record.get_expiry_s(),
+        )),
+        TableKind::Envelopes { expiry_s } if position.is_multiple_of(ENVELOPE_RECORD_COUNT) => {
+            Some((to_record_key(&StoredEnvelope::compute_key(record)), expiry_s))
+        }
+        _ => None,
     }
 }
 

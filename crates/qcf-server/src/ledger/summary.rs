@@ -14,20 +14,20 @@ use qcf_store::Store;
 
 use super::{Control, Ledger, Mailbox, PeriodState};
 
-/// Holds a penalty for each server of the largest roster, and a pass count for an hour of the
-/// shortest slots. With the next limit, it keeps a peer's summary from costing more to decode than
-/// an honest one.
-const MAX_CONTROL_SIZE: usize = 64 << 10;
-/// `Schedule::list_tables` returns no more.
-const MAX_PERIOD_COUNT: usize = 5;
+/// Holds the dealings and keys of the largest roster. With the next limit, it keeps a peer's summary
+/// from costing more to decode than an honest one.
+const MAX_CONTROL_SIZE: usize = 4 << 20;
+/// Three periods with their manifests, two archives, and tables of envelopes: one for each unfinished
+/// batch at most, and a few recent ones.
+const MAX_TABLE_COUNT: usize = 512;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub checkpoint: Checkpoint,
     #[borsh(deserialize_with = "read_limited::<_, _, MAX_CONTROL_SIZE>")]
     control: Control,
-    /// The heads of each retained period and archive, by mailbox.
-    #[borsh(deserialize_with = "read_list::<_, _, MAX_PERIOD_COUNT>")]
+    /// The heads of each table, by mailbox.
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_TABLE_COUNT>")]
     heads: Vec<Vec<Head>>,
 }
 
@@ -54,9 +54,12 @@ impl Summary {
             .heads
             .iter()
             .map(|heads| compute_root(&heads.iter().map(Head::hash_leaf).collect::<Vec<_>>()));
-        require_equal(Field::PeriodRootCount, self.heads.len(), header.period_roots.len())?;
+        let expected_roots = Vec::from_iter(
+            header.period_roots.iter().chain(self.list_mixing_tables().map(|(_, root)| root)),
+        );
+        require_equal(Field::PeriodRootCount, self.heads.len(), expected_roots.len())?;
         roots
-            .zip(&header.period_roots)
+            .zip(expected_roots)
             .try_for_each(|(root, &expected)| require_digest(Field::PeriodRoot, root, expected))
     }
 
@@ -64,7 +67,7 @@ impl Summary {
         &'a self,
         network: &Network,
     ) -> impl Iterator<Item = (LogId, &'a Head)> + use<'a> {
-        let periods = network.get_schedule().list_tables(self.checkpoint.header.time_ms);
+        let periods = self.list_tables(network);
         let list_period = |(period, heads): (u32, &'a Vec<Head>)| {
             (0..).zip(heads).map(move |(mailbox, head)| (LogId { period, mailbox }, head))
         };
@@ -72,8 +75,12 @@ impl Summary {
     }
 
     pub fn get_head(&self, network: &Network, log: LogId) -> Option<&Head> {
-        let mut periods = network.get_schedule().list_tables(self.checkpoint.header.time_ms);
+        let mut periods = self.list_tables(network);
         self.heads.get(periods.position(|period| period == log.period)?)?.get(log.mailbox as usize)
+    }
+
+    pub fn get_expiry_cutoff_ms(&self, network: &Network) -> u64 {
+        self.control.get_expiry_cutoff_ms(network, self.checkpoint.header.time_ms)
     }
 
     /// Rebuilds the ledger of a verified summary from `store`, which holds every record up to its
@@ -103,6 +110,18 @@ impl Summary {
         })
     }
 
+    /// Returns the table of each list of `heads`.
+    pub fn list_tables<'a>(&'a self, network: &Network) -> impl Iterator<Item = u32> + use<'a> {
+        let header = &self.checkpoint.header;
+        let periods =
+            network.get_schedule().list_tables(header.time_ms).take(header.period_roots.len());
+        periods.chain(self.list_mixing_tables().map(|(&table, _)| table))
+    }
+
+    fn list_mixing_tables(&self) -> impl Iterator<Item = (&u32, &Digest)> {
+        self.control.mixing.iter().flat_map(|mixing| &mixing.tables)
+    }
+
     /// Asks for all frontiers of a period before it fails, so that a store lists all their damage.
     fn build_ledger(
         &self,
@@ -118,7 +137,7 @@ impl Summary {
             anyhow::Ok(Arc::new(Mailbox { frontier, head: *head }))
         };
         let mut periods = Vec::new();
-        for (period, heads) in network.get_schedule().list_tables(header.time_ms).zip(&self.heads) {
+        for (period, heads) in self.list_tables(network).zip(&self.heads) {
             let mailboxes: Vec<_> = (0..)
                 .zip(heads)
                 .map(|(mailbox, head)| restore_mailbox(period, mailbox, head))
@@ -126,16 +145,18 @@ impl Summary {
             let mailboxes = mailboxes.into_iter().collect::<Result<_, _>>()?;
             periods.push(Arc::new(PeriodState::new(period, mailboxes)));
         }
+        let (beacon_proof, mixing_proof) = self.control.create_proofs();
         Ok(Ledger {
             digest: header.compute_digest(),
             epoch: header.epoch,
             view: header.view,
             height: header.height,
             time_ms: header.time_ms,
-            expiry_cutoff_ms: network.get_schedule().get_expiry_cutoff_ms(header.time_ms),
+            expiry_cutoff_ms: self.get_expiry_cutoff_ms(network),
             config_digest: header.config_digest,
             control: self.control.clone(),
-            beacon_proof: self.control.prove_beacon(),
+            beacon_proof,
+            mixing_proof,
             periods,
         })
     }

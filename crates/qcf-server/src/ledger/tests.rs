@@ -1,4 +1,4 @@
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashMap, sync::Arc};
 
 use qcf_consensus::leaders::LeaderSchedule;
 use qcf_crypto::{ibe::G1Bytes, work::Work};
@@ -24,7 +24,7 @@ pub const LOG: LogId = LogId { period: 0, mailbox: 1 };
 pub struct TestChain {
     pub test: TestNetwork,
     pub ledger: Arc<Ledger>,
-    keys: HashSet<(RecordKey, u32)>,
+    keys: HashMap<IndexKey, u64>,
     rng: StdRng,
 }
 
@@ -45,7 +45,7 @@ impl TestChain {
         Self {
             ledger: Arc::new(Ledger::create_genesis(&test.network)),
             test,
-            keys: HashSet::new(),
+            keys: HashMap::new(),
             rng: StdRng::seed_from_u64(2),
         }
     }
@@ -77,7 +77,7 @@ impl TestChain {
         for group in &body.groups {
             let (id, hashes) = hash_group(group);
             executor.add_group(group, to_record_key(&id), &hashes, |key, expiry_s| {
-                self.keys.contains(&(*key, expiry_s))
+                self.keys.contains_key(&(*key, expiry_s))
             })?;
         }
         executor.build_block(body)
@@ -101,7 +101,7 @@ impl TestChain {
     fn verify_block(&self, block: &Block) -> Result<Executed, Invalid> {
         let block = decode(&encode(block), usize::MAX).unwrap();
         execute_block(&self.test.network, &self.ledger, &block, |key, expiry_s| {
-            self.keys.contains(&(*key, expiry_s))
+            self.keys.get(&(*key, expiry_s)).copied()
         })
     }
 
@@ -352,7 +352,7 @@ fn a_record_is_held_once_and_only_up_to_its_expiry() {
     );
     let block = chain.build_block(expiry_ms, &once).unwrap().block;
     assert_refused!(
-        execute_block(&chain.test.network, &chain.ledger, &block, |_, _| true),
+        execute_block(&chain.test.network, &chain.ledger, &block, |_, _| Some(0)),
         Invalid::ReplayedRecord,
     );
 }

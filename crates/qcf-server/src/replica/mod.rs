@@ -11,6 +11,7 @@ mod consensus;
 mod freshness;
 mod handle;
 mod membership;
+mod mixing;
 mod mode;
 mod peers;
 mod pending;
@@ -65,6 +66,7 @@ use self::{
         HandoverRefresh, epoch::Epoch, epoch_end::UnfinishedEpoch, handover::HandoverTracker,
         key_reload::KeyReload,
     },
+    mixing::{BlobStore, Environment, JobQuery, QUERY_QUEUE_CAPACITY, run_mixer},
     mode::{Mode, ModeConditions},
     peers::{Peers, admission::Admission, jobs::Checked},
     pending::{
@@ -141,6 +143,9 @@ pub struct Replica<E: Runtime> {
     status: Status,
     status_sender: watch::Sender<Status>,
     tip_sender: watch::Sender<Option<Arc<Tip>>>,
+    /// These two are for the mixer.
+    job_queries: mpsc::Sender<JobQuery>,
+    connected_peers: watch::Sender<Vec<PeerKey>>,
 
     // The state that several components read.
     time: Time,
@@ -254,6 +259,7 @@ impl<E: Runtime> Replica<E> {
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
         let (storage_errors, mut error_receiver) = mpsc::channel(1);
         let (commits, commit_receiver) = mpsc::channel(COMMIT_QUEUE_CAPACITY);
+        let (job_queries, job_receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
         let ((tip_sender, tip), (status_sender, status)) =
             (watch::channel(None), watch::channel(Status::default()));
         let time = read_time(&context, &wall_clock, timeouts);
@@ -269,6 +275,7 @@ impl<E: Runtime> Replica<E> {
                 status,
                 status_timer: Arc::new(StatusTimer::new(&context)),
                 store: disk.store.clone(),
+                blobs: Arc::new(BlobStore::new(&data_directory)),
                 storage_errors,
                 round_trip: timeouts.round_trip,
             },
@@ -297,6 +304,8 @@ impl<E: Runtime> Replica<E> {
             clock_monitor: ClockMonitor::default(),
             handover: HandoverTracker::new(Nonce(context.random())),
             tip_sender: tip_sender.clone(),
+            job_queries,
+            connected_peers: watch::Sender::default(),
             block_writer,
             journal_probe: JournalProbe::start(&context),
             context,
@@ -330,6 +339,7 @@ impl<E: Runtime> Replica<E> {
             .child("scrub")
             .spawn(|context| run_scrub(context, disk, unchecked_heads));
         replica.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
+        replica.start_mixer(job_receiver);
         if replica.disk.quarantine.exists() {
             let (quarantine, handle) = (replica.disk.quarantine.clone(), replica.get_handle());
             let context = replica.context.child("quarantine");
@@ -426,6 +436,15 @@ impl<E: Runtime> Replica<E> {
                 reschedule().await;
             }
         }
+    }
+
+    fn start_mixer(&mut self, queries: mpsc::Receiver<JobQuery>) {
+        let (handle, peers, keys) = (self.get_handle(), self.peers.clone(), self.keys.clone());
+        let connected_peers = self.connected_peers.subscribe();
+        let task = self.context.child("mixer").spawn(|context| {
+            run_mixer(Environment::new(context, handle, peers, keys, connected_peers), queries)
+        });
+        self.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
     }
 
     /// The mode follows from the components' state, so it cannot disagree with them.
@@ -549,6 +568,8 @@ impl<E: Runtime> Replica<E> {
         let committed_view = self.finalizer.get_committed_view(&self.epoch);
         self.supervisor.check_progress(committed_view, self.epoch.get_fault_limit(), &self.time);
         self.voter.set_timeout_factor(self.supervisor.get_timeout_factor());
+        self.connected_peers
+            .send_replace(self.admission.list_connected_peers(&self.epoch, &self.time));
         self.publish_status();
     }
 

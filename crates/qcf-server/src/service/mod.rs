@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use qcf_protocol::{EpochRange, ReadChunk, ReadRequest, Rejection, Request, Response};
+use qcf_protocol::{
+    EpochRange, ReadChunk, ReadRequest, Rejection, Request, Response,
+    mixing::{MixingRequest, MixingResponse},
+};
 
 use crate::{
     Handler, ReplicaHandle,
@@ -60,6 +63,9 @@ impl Service {
             Request::SubmitGroup(submission) => Response::GroupReceipts(Box::new(
                 self.wait_for_commit(self.replica.submit_group(*submission)).await?,
             )),
+            Request::Mixing(request) => {
+                Response::Mixing(Box::new(self.answer_sender(*request).await?))
+            }
             Request::PassCount { slot, min_time_ms } => {
                 let slot =
                     tip.network.get_slot(slot).ok().filter(|_| tip.ledger.time_ms >= min_time_ms);
@@ -94,6 +100,20 @@ impl Service {
                     keys,
                 };
                 self.registrar.handle(*request, context).await
+            }
+        })
+    }
+
+    async fn answer_sender(&self, request: MixingRequest) -> Result<MixingResponse, Rejection> {
+        Ok(match request {
+            MixingRequest::Terms(nonce) => MixingResponse::Terms(
+                self.wait_for_commit(self.replica.get_send_terms(nonce)).await?,
+            ),
+            MixingRequest::Submit(submission) => MixingResponse::Accepted(
+                self.wait_for_commit(self.replica.submit_envelopes(submission)).await?,
+            ),
+            MixingRequest::FindManifests { first, last } => {
+                MixingResponse::Manifests(self.replica.find_manifests(first, last)?)
             }
         })
     }

@@ -249,6 +249,7 @@ fn incomplete_proposals_do_not_raise_the_cost_of_a_pending_message() {
                 header,
                 submissions: Vec::new(),
                 groups: groups.clone(),
+                transactions: Vec::new(),
                 nonce_roots: Vec::new(),
                 change: None,
             };

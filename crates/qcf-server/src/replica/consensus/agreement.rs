@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use futures::FutureExt;
 use qcf_consensus::{Channel, Dissemination, PeerSender, Runtime};
-use qcf_protocol::{Block, Change, Checkpoint, EpochTransition, Network};
+use qcf_protocol::{Block, Change, Checkpoint, EpochTransition, Network, mixing::TableKind};
 use tokio::sync::mpsc::error::TrySendError;
 
 use super::{
@@ -265,11 +265,13 @@ impl<E: Runtime> Replica<E> {
 
     /// Answers the clients that wait for the records of a committed block.
     pub(in crate::replica) fn record_commit(&mut self, executed: &Executed) {
-        costs::record_records(executed.placements.len());
+        costs::record_records(executed.placements.len() + executed.derived_appends.len());
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
         self.pending.remove_committed_payloads(executed, view);
         self.status.blocks_total += 1;
-        self.status.records_total += executed.keys.len() as u64;
+        let tables = executed.list_appends().map(|append| TableKind::from_table(append.log.period));
+        self.status.records_total +=
+            tables.filter(|kind| *kind == TableKind::Mailboxes).count() as u64;
     }
 
     /// `transition` follows from the block that was just committed.

@@ -1,21 +1,21 @@
-//! Rebuilds each leader's block from the groups that this server holds.
+//! Rebuilds each leader's block from the groups and transactions that this server holds.
 //!
-//! A compact block takes its groups when it arrives, so the mempool may evict them afterwards. A
-//! group that arrives later costs one lookup for each incomplete proposal.
+//! A compact block takes these payloads when it arrives, so the mempool may evict them afterwards.
+//! One that arrives later costs one lookup for each incomplete proposal.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
-use qcf_protocol::{Block, Body, Digest, RecordGroup};
+use qcf_protocol::{Block, Body, Digest};
 
 use super::candidate::{Candidate, Payload};
 use crate::ledger::Executed;
 use crate::replica::{
     peers::{
         costs,
-        messages::{CompactBlock, RecordKey},
+        messages::{CompactBlock, Query, RecordKey},
     },
     pending::mempool::Mempool,
 };
@@ -34,9 +34,9 @@ pub struct ProposalAssembler {
 struct Assembly {
     digest: Digest,
     compact: Box<CompactBlock>,
-    /// By index in the block.
-    groups: Vec<Option<Arc<RecordGroup>>>,
-    /// The index of each group that has not arrived.
+    /// The groups, and then the transactions.
+    payloads: Vec<Option<Payload>>,
+    /// The index of each payload that has not arrived.
     missing: HashMap<RecordKey, usize>,
     is_requested: bool,
 }
@@ -58,7 +58,7 @@ impl ProposalAssembler {
         self.views.insert(view);
     }
 
-    /// Returns the block if `mempool` holds all its groups. Like every rebuilt block, it may differ
+    /// Returns the block if `mempool` holds all its payloads. Like every rebuilt block, it may differ
     /// from what its header commits to, which the chain checks.
     pub fn insert_proposal(
         &mut self,
@@ -67,16 +67,18 @@ impl ProposalAssembler {
     ) -> Option<Arc<Block>> {
         let (view, digest) = (compact.header.view, compact.header.compute_digest());
         self.views.get(&view)?;
-        costs::record_records(compact.groups.len());
-        let missing: HashMap<_, _> = compact.groups.iter().map(|(key, _)| *key).zip(0..).collect();
-        // A block that holds a group twice is invalid.
-        if missing.len() < compact.groups.len() {
+        let payload_count = compact.groups.len() + compact.transactions.len();
+        costs::record_records(payload_count);
+        let keys = compact.groups.iter().map(|(key, _)| key).chain(&compact.transactions);
+        let missing: HashMap<_, _> = keys.copied().zip(0..).collect();
+        // A block that holds a payload twice is invalid.
+        if missing.len() < payload_count {
             return None;
         }
         let entries = Vec::from_iter(missing.keys().filter_map(|key| mempool.get_entry(key)));
-        let groups = vec![None; missing.len()];
-        let mut assembly = Assembly { digest, compact, groups, missing, is_requested: false };
-        entries.into_iter().for_each(|entry| assembly.fill_group(&entry.candidate));
+        let payloads = vec![None; payload_count];
+        let mut assembly = Assembly { digest, compact, payloads, missing, is_requested: false };
+        entries.into_iter().for_each(|entry| assembly.fill_payload(&entry.candidate));
         self.incomplete.insert(view, assembly);
         self.take_complete_blocks().pop()
     }
@@ -85,20 +87,32 @@ impl ProposalAssembler {
     pub fn offer_candidates(&mut self, candidates: &[Candidate]) -> Vec<Arc<Block>> {
         costs::record_table_accesses(self.incomplete.len() * candidates.len());
         for assembly in self.incomplete.values_mut() {
-            candidates.iter().for_each(|candidate| assembly.fill_group(candidate));
+            candidates.iter().for_each(|candidate| assembly.fill_payload(candidate));
         }
         self.take_complete_blocks()
     }
 
-    /// Returns the indexes of the groups that the proposed block `digest` lacks, unless it is not
-    /// being rebuilt or they were requested before.
-    pub fn request_missing_groups(&mut self, digest: &Digest) -> Option<Vec<u32>> {
+    /// Returns the query for the groups that the proposed block `digest` lacks, or else for its
+    /// transactions, unless it is not being rebuilt or was asked for before.
+    pub fn request_missing_payloads(&mut self, digest: Digest) -> Option<Query> {
         let mut assemblies = self.incomplete.values_mut();
         let assembly =
-            assemblies.find(|assembly| assembly.digest == *digest && !assembly.is_requested)?;
+            assemblies.find(|assembly| assembly.digest == digest && !assembly.is_requested)?;
         assembly.is_requested = true;
-        let groups = (0..).zip(&assembly.groups);
-        Some(groups.filter(|(_, group)| group.is_none()).map(|(index, _)| index).collect())
+        let list_missing = |payloads: &[Option<Payload>]| -> Vec<u32> {
+            (0..)
+                .zip(payloads)
+                .filter(|(_, payload)| payload.is_none())
+                .map(|(index, _)| index)
+                .collect()
+        };
+        let (groups, transactions) = assembly.payloads.split_at(assembly.compact.groups.len());
+        Some(match list_missing(groups) {
+            indexes if indexes.is_empty() => {
+                Query::Transactions { digest, indexes: list_missing(transactions) }
+            }
+            indexes => Query::Groups { digest, indexes },
+        })
     }
 
     pub fn remove_old_views(&mut self, engine_view: u64) {
@@ -114,40 +128,43 @@ impl ProposalAssembler {
 }
 
 impl Assembly {
-    fn fill_group(&mut self, candidate: &Candidate) {
-        if let Payload::Group(group) = &candidate.payload
-            && let Some(index) = self.missing.remove(&candidate.get_key())
+    fn fill_payload(&mut self, candidate: &Candidate) {
+        let Some(index) = self.missing.remove(&candidate.get_key()) else { return };
+        // A group can have several valid passes.
+        if let Payload::Group(group) = self.payloads[index].insert(candidate.payload.clone())
+            && let Some(&(_, pass)) =
+                self.compact.groups.get(index).filter(|(_, pass)| *pass != group.pass)
         {
-            let (group, pass) =
-                (self.groups[index].insert(group.clone()), self.compact.groups[index].1);
-            // A group can have several valid passes.
-            if group.pass != pass {
-                Arc::make_mut(group).pass = pass;
-            }
+            Arc::make_mut(group).pass = pass;
         }
     }
 
     fn into_block(self) -> Arc<Block> {
         let CompactBlock { header, change, submissions, nonce_roots, .. } = *self.compact;
-        let groups = self.groups.into_iter().map(|group| group.expect("none is missing")).collect();
-        Arc::new(Block { header, body: Body { submissions, groups, nonce_roots, change } })
+        let body = Payload::split_list(self.payloads.into_iter().flatten());
+        Arc::new(Block { header, body: Body { submissions, nonce_roots, change, ..body } })
     }
 }
 
 pub fn create_compact_block(executed: &Executed) -> CompactBlock {
     let Block { header, body } = &*executed.block;
-    let groups = executed.payload_keys[body.submissions.len()..].iter().zip(&body.groups);
+    let (group_keys, transaction_keys) =
+        executed.payload_keys[body.submissions.len()..].split_at(body.groups.len());
+    let groups = group_keys.iter().zip(&body.groups);
     CompactBlock {
         header: header.clone(),
         change: body.change.clone(),
         submissions: body.submissions.clone(),
         groups: groups.map(|(key, group)| (*key, group.pass)).collect(),
+        transactions: transaction_keys.to_vec(),
         nonce_roots: body.nonce_roots.clone(),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qcf_protocol::RecordGroup;
+
     use qcf_crypto::{ed25519::Signature, meter::Meter};
     use qcf_protocol::{constants::MAX_SERVER_COUNT, pass::get_block_quota};
 
@@ -182,8 +199,11 @@ mod tests {
         let (block, mut assembler) = start_assembly(4, 2);
         let (digest, groups) = (block.header.compute_digest(), &block.body.groups);
         assert_eq!(offer_group(&mut assembler, &groups[3]), []);
-        assert_eq!(assembler.request_missing_groups(&digest), Some(vec![2]));
-        assert_eq!(assembler.request_missing_groups(&digest), None);
+        assert_eq!(
+            assembler.request_missing_payloads(digest),
+            Some(Query::Groups { digest, indexes: vec![2] })
+        );
+        assert_eq!(assembler.request_missing_payloads(digest), None);
         assert_eq!(offer_group(&mut assembler, &groups[2]), std::slice::from_ref(&block));
     }
 

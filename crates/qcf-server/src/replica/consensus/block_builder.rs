@@ -15,7 +15,10 @@ use super::{
 use crate::replica::{
     membership::epoch::Epoch,
     peers::costs,
-    pending::{mempool::Mempool, pending_pool::PendingPool},
+    pending::{
+        mempool::{Mempool, TransactionKind},
+        pending_pool::PendingPool,
+    },
     time::{Time, to_ms},
 };
 use crate::{
@@ -28,6 +31,8 @@ pub const USUAL_VIEW_GAP: u64 = 2;
 /// The payloads of each kind that a block takes however late it is. Four groups are 3,400 records a
 /// second at the default block interval.
 const MIN_SHARE_SIZE: usize = 4;
+/// 13,000 records a second at the default block interval. It leaves over half of a block to envelopes.
+const MAX_SLICE_COUNT: usize = 2;
 
 pub struct BlockBuilder {
     hooks: Arc<dyn Hooks>,
@@ -121,7 +126,8 @@ impl BlockBuilder {
         let mut executor = Executor::new(&epoch.network, &parent.ledger, view, time_ms)?;
         let mut body = Body {
             nonce_roots: pending.nonces.take_roots(),
-            change: pending.get_timely_change(epoch, time_ms),
+            change: (pending.get_timely_change(epoch, time_ms))
+                .filter(|change| executor.check_change(change).is_ok()),
             ..Body::default()
         };
         if !self.hooks.admits_nonces() {
@@ -148,6 +154,22 @@ impl BlockBuilder {
                     .is_ok();
             is_added.then(|| group.clone())
         });
+        // A new envelope would keep the roster from changing.
+        let ends_roster = body.change.as_ref().is_some_and(|change| change.handover.is_some());
+        for kind in TransactionKind::ALL.into_iter().filter(|_| !ends_roster) {
+            let transactions =
+                share.scale_for(kind).select_payloads(&pending.mempool, |candidate| {
+                    let Payload::Transaction(transaction) = &candidate.payload else { return None };
+                    let find_position =
+                        |key: &_, expiry_s| chain.find_position(parent, key, expiry_s);
+                    let is_added = TransactionKind::from_transaction(transaction) == kind
+                        && executor
+                            .add_transaction(transaction, candidate.get_key(), find_position)
+                            .is_ok();
+                    is_added.then(|| transaction.clone())
+                });
+            body.transactions.extend(transactions);
+        }
         costs::record_records(body.count_records());
         executor.build_block(body)
     }
@@ -162,6 +184,13 @@ impl BlockShare {
             view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
         let size = (origin_quota * server_count).unbounded_shr(late_view_count).max(MIN_SHARE_SIZE);
         Self { origin_quota, size }
+    }
+
+    fn scale_for(self, kind: TransactionKind) -> Self {
+        let factor = kind.get_quota_factor();
+        let size =
+            if kind == TransactionKind::Slice { MAX_SLICE_COUNT } else { self.size * factor };
+        Self { origin_quota: self.origin_quota * factor, size }
     }
 
     /// Offers the origins' oldest candidates to `try_add` in turn, each once, and returns what it

@@ -1,64 +1,85 @@
-//! What a block takes whole: a record with its work, or a group of records with its pass.
+//! What a block takes whole: a record with its work, a group of records with its pass, or a
+//! transaction with its proofs.
 
 use std::sync::Arc;
 
 use qcf_crypto::ed25519;
-use qcf_protocol::{Body, Digest, LogId, Network, Record, RecordGroup, Submission, beacon::Beacon};
+use qcf_protocol::{
+    Body, Digest, LogId, Network, Record, RecordGroup, Submission, beacon::Beacon,
+    mixing::Transaction,
+};
 
-use crate::ledger::{Ledger, RecordHashes, RecordKey, hash_group, to_record_key};
+use crate::ledger::{Ledger, ProofContext, RecordHashes, RecordKey, hash_group, to_record_key};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Payload {
     Record(Box<Submission>),
     Group(Arc<RecordGroup>),
+    Transaction(Arc<Transaction>),
 }
 
-/// What the work or the pass of a payload is verified against.
+/// What the proofs of a payload are verified against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProofRule {
-    Work { difficulty: u32 },
-    Pass { exit: ed25519::PublicKey },
+    Work {
+        difficulty: u32,
+    },
+    Pass {
+        exit: ed25519::PublicKey,
+    },
+    /// Within an epoch, every state on which a transaction is valid gives it the same context.
+    Transaction {
+        epoch: u64,
+    },
 }
 
 /// A payload with its hashes.
 pub struct Candidate {
     pub payload: Payload,
-    /// Of the record or the group. It excludes the proof.
+    /// That of a record or a group excludes the proof.
     id: Digest,
-    /// One for each record.
+    /// One for each record, and none for a transaction.
     pub hashes: Vec<RecordHashes>,
     beacon: Beacon,
+    context: Option<ProofContext>,
     verified_rule: Option<ProofRule>,
 }
 
 impl Payload {
-    /// Returns the submissions and then the groups, as a block orders them.
+    /// Returns the submissions, the groups and the transactions, as a block orders them.
     pub fn join_lists(
         submissions: Vec<Submission>,
         groups: Vec<Arc<RecordGroup>>,
+        transactions: Vec<Arc<Transaction>>,
     ) -> impl Iterator<Item = Self> {
-        submissions.into_iter().map(Self::from).chain(groups.into_iter().map(Self::Group))
+        submissions
+            .into_iter()
+            .map(Self::from)
+            .chain(groups.into_iter().map(Self::Group))
+            .chain(transactions.into_iter().map(Self::Transaction))
     }
 
     /// Reverses [`Self::join_lists`].
-    pub fn split_list(
-        payloads: impl IntoIterator<Item = Self>,
-    ) -> (Vec<Submission>, Vec<Arc<RecordGroup>>) {
-        let (mut submissions, mut groups) = (Vec::new(), Vec::new());
+    pub fn split_list(payloads: impl IntoIterator<Item = Self>) -> Body {
+        let mut body = Body::default();
         for payload in payloads {
             match payload {
-                Self::Record(submission) => submissions.push(*submission),
-                Self::Group(group) => groups.push(group),
+                Self::Record(submission) => body.submissions.push(*submission),
+                Self::Group(group) => body.groups.push(group),
+                Self::Transaction(transaction) => body.transactions.push(transaction),
             }
         }
-        (submissions, groups)
+        body
     }
 
-    /// Returns the payload at `index` of `body`, whose groups follow its submissions.
+    /// Returns the payload at `index` of the [joined](Self::join_lists) lists of `body`.
     pub fn from_body(body: &Body, index: usize) -> Option<Self> {
-        match index.checked_sub(body.submissions.len()) {
-            None => Some(body.submissions[index].clone().into()),
-            Some(index) => body.groups.get(index).cloned().map(Self::Group),
+        let Some(index) = index.checked_sub(body.submissions.len()) else {
+            return Some(body.submissions[index].clone().into());
+        };
+        match index.checked_sub(body.groups.len()) {
+            None => Some(body.groups[index].clone().into()),
+            Some(index) => body.transactions.get(index).cloned().map(Self::Transaction),
         }
     }
 
@@ -66,6 +87,7 @@ impl Payload {
         let (single, grouped) = match self {
             Self::Record(submission) => (Some((submission.log, &submission.record)), &[][..]),
             Self::Group(group) => (None, &group.records[..]),
+            Self::Transaction(_) => (None, &[][..]),
         };
         single.into_iter().chain(grouped.iter().map(|(log, record)| (*log, record)))
     }
@@ -87,6 +109,7 @@ impl Payload {
                 ProofRule::Work { difficulty: submission.find_terms(network).ok()?.difficulty }
             }
             Self::Group(group) => ProofRule::Pass { exit: network.get_slot(group.slot).ok()?.exit },
+            Self::Transaction(_) => ProofRule::Transaction { epoch: network.get_config().epoch },
         })
     }
 }
@@ -103,6 +126,12 @@ impl From<Arc<RecordGroup>> for Payload {
     }
 }
 
+impl From<Arc<Transaction>> for Payload {
+    fn from(transaction: Arc<Transaction>) -> Self {
+        Self::Transaction(transaction)
+    }
+}
+
 impl Candidate {
     pub fn new(payload: impl Into<Payload>) -> Self {
         let payload = payload.into();
@@ -112,8 +141,9 @@ impl Candidate {
                 (hashes.id, vec![hashes])
             }
             Payload::Group(group) => hash_group(group),
+            Payload::Transaction(transaction) => (transaction.compute_id(), Vec::new()),
         };
-        Self { payload, id, hashes, beacon: Beacon(None), verified_rule: None }
+        Self { payload, id, hashes, beacon: Beacon(None), context: None, verified_rule: None }
     }
 
     /// Takes the beacon of a record's work from `ledger`, and returns false if that lacks it.
@@ -124,8 +154,13 @@ impl Candidate {
         ledger.find_beacon(network, &terms).map(|beacon| self.beacon = beacon).is_some()
     }
 
-    /// Returns whether the work or the pass is valid in the latest epoch of `network`. Work that needs
-    /// a beacon is invalid before [`Self::attach_beacon`].
+    /// `context` is from a state on which the transaction is valid.
+    pub fn attach_context(&mut self, context: ProofContext) {
+        self.context = Some(context);
+    }
+
+    /// Returns whether the proofs are valid in the latest epoch of `network`. Work that needs a beacon is
+    /// invalid before [`Self::attach_beacon`], and a transaction before [`Self::attach_context`].
     #[must_use]
     pub fn verify_proof(&mut self, network: &Network) -> bool {
         let is_met = |rule: &ProofRule| match (&self.payload, *rule) {
@@ -137,7 +172,9 @@ impl Candidate {
                 needs_beacon == Ok(self.beacon.0.is_some())
                     && submission.work.is_some_and(|work| work.verify(&challenge, difficulty))
             }
-            (Payload::Record(_), ProofRule::Pass { .. }) => false,
+            (Payload::Record(_), _) => false,
+            (Payload::Transaction(transaction), _) => (self.context.as_ref())
+                .is_some_and(|context| context.verify(network, transaction).is_ok()),
             (Payload::Group(group), _) => group.verify_pass(network, &self.id).is_ok(),
         };
         self.verified_rule = self.payload.find_rule(network).filter(is_met);

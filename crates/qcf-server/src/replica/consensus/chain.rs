@@ -171,10 +171,10 @@ impl Chain {
         let mut branch = Branch { blocks: Vec::new(), ledger: self.committed.clone() };
         for (digest, block) in self.list_ancestry(digest)? {
             if !self.executed.contains_key(&digest) {
-                let is_included =
-                    |key: &RecordKey, expiry_s| self.is_included(&branch, key, expiry_s);
+                let find_position =
+                    |key: &RecordKey, expiry_s| self.find_position(&branch, key, expiry_s);
                 costs::record_records(block.body.count_records());
-                let executed = execute_block(network, &branch.ledger, &block, is_included);
+                let executed = execute_block(network, &branch.ledger, &block, find_position);
                 self.executed.insert(digest, Arc::new(executed.map_err(ChainError::Invalid)?));
             }
             branch.ledger = self.executed[&digest].ledger.clone();
@@ -185,8 +185,13 @@ impl Chain {
 
     /// Returns whether `branch` or the committed chain holds the unexpired record with `key`.
     pub fn is_included(&self, branch: &Branch, key: &RecordKey, expiry_s: u32) -> bool {
-        branch.blocks.iter().any(|block| block.keys.contains(&(*key, expiry_s)))
-            || self.index.get_position(key, expiry_s).is_some()
+        self.find_position(branch, key, expiry_s).is_some()
+    }
+
+    /// Returns the position of that record.
+    pub fn find_position(&self, branch: &Branch, key: &RecordKey, expiry_s: u32) -> Option<u64> {
+        let uncommitted = branch.blocks.iter().find_map(|block| block.keys.get(&(*key, expiry_s)));
+        uncommitted.copied().or_else(|| self.index.get_position(key, expiry_s))
     }
 
     pub fn commit_branch(&mut self, branch: &Branch) {
@@ -194,8 +199,10 @@ impl Chain {
         for executed in &branch.blocks {
             assert_eq!(executed.block.header.parent, parent, "the branch forks from the chain");
             parent = executed.ledger.digest;
-            for (_, record, key, position) in executed.list_placements() {
-                self.index.insert(key, record.get_expiry_s(), position);
+            for append in executed.list_appends() {
+                if let Some((key, expiry_s)) = append.key {
+                    self.index.insert(key, expiry_s, append.position);
+                }
             }
         }
         self.set_committed(branch.ledger.clone());

@@ -1,5 +1,5 @@
 //! Decides whether this server votes for a proposal. The checks run in order of cost: the header,
-//! the execution of the block, and last its work and passes, on worker threads.
+//! the execution of the block, and last its proofs, on worker threads.
 
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ pub enum Refusal {
     LegacyChange,
     #[error("the block drops a slot's pass count before its release deadline")]
     LegacyPassExpiry,
-    #[error("a record's work or a group's pass is invalid")]
+    #[error("a record's work, a group's pass or a transaction's proof is invalid")]
     InvalidProof,
     #[error(transparent)]
     InvalidBlock(Invalid),
@@ -226,8 +226,11 @@ impl ExecutedProposal {
 impl ProofCheck {
     pub fn run(self) -> ProofCheckResult {
         let is_valid = self.indexes.iter().all(|&index| {
-            let payload = Payload::from_body(&self.executed.block.body, index);
-            payload.map(Candidate::new).is_some_and(|mut candidate| {
+            let body = &self.executed.block.body;
+            Payload::from_body(body, index).map(Candidate::new).is_some_and(|mut candidate| {
+                if let Some(index) = index.checked_sub(body.submissions.len() + body.groups.len()) {
+                    candidate.attach_context(self.executed.proof_contexts[index].clone());
+                }
                 candidate.attach_beacon(&self.network, &self.executed.ledger)
                     && candidate.verify_proof(&self.network)
             })

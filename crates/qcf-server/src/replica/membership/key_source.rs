@@ -4,6 +4,7 @@ use anyhow::Context;
 use qcf_ceremony::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_io::files::{sync_parent, write_atomically};
+use qcf_mixnet::KeyShares;
 use qcf_protocol::{CompactTransition, Config, Network, Roster};
 
 /// In the vote journal's directory. It holds a height in decimal, and [`MARKED_SUFFIX`] if that applies.
@@ -38,6 +39,12 @@ pub trait KeySource: Send + Sync + 'static {
     /// Keeps the transitions of `network`, so that a server that loses its data still knows its peers.
     /// It never replaces more transitions with fewer.
     fn save_transitions(&self, network: &Network) -> anyhow::Result<()>;
+
+    fn load_mixing_shares(&self, key_number: u64) -> anyhow::Result<Option<KeyShares>>;
+
+    fn save_mixing_shares(&self, key_number: u64, shares: &KeyShares) -> anyhow::Result<()>;
+
+    fn erase_mixing_shares(&self, is_unused: &dyn Fn(u64) -> bool) -> anyhow::Result<()>;
 
     fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>>;
 
@@ -89,6 +96,18 @@ impl KeySource for KeyDirectory {
 
     fn save_transitions(&self, network: &Network) -> anyhow::Result<()> {
         Ok(Self::save_transitions(self, network)?)
+    }
+
+    fn load_mixing_shares(&self, key_number: u64) -> anyhow::Result<Option<KeyShares>> {
+        Ok(Self::load_mixing_shares(self, key_number)?)
+    }
+
+    fn save_mixing_shares(&self, key_number: u64, shares: &KeyShares) -> anyhow::Result<()> {
+        Ok(Self::save_mixing_shares(self, key_number, shares)?)
+    }
+
+    fn erase_mixing_shares(&self, is_unused: &dyn Fn(u64) -> bool) -> anyhow::Result<()> {
+        Ok(Self::erase_mixing_shares(self, is_unused)?)
     }
 
     fn load_restore_mark(&self) -> anyhow::Result<Option<RestoreMark>> {

@@ -15,7 +15,7 @@ use super::{
     costs,
     jobs::{Checked, Job, decode_pending, decode_query, decode_readiness},
     messages::{PeerStatus, ProposalMessage, Query, QueryKind, QueryResponse},
-    responder::{list_blocks, list_groups},
+    responder::{list_blocks, list_groups, list_transactions},
 };
 use crate::replica::{
     Completion, Replica,
@@ -25,6 +25,7 @@ use crate::replica::{
         chain::Chain,
         voter::PROOF_CHECK_SIZE,
     },
+    mixing::JobQuery,
     pending::pending_pool::ChainView,
     recovery::block_fetcher::Holders,
     storage::disk::spawn_blocking_task,
@@ -104,7 +105,9 @@ impl<E: Runtime> Replica<E> {
             let mut has_served = false;
             for lane in Lane::ALL {
                 // The vote of this view needs the cores more than the records of later blocks do.
-                if lane == Lane::GossipChecks && self.voter.is_checking_proofs() {
+                if matches!(lane, Lane::GossipChecks | Lane::TransactionChecks)
+                    && self.voter.is_checking_proofs()
+                {
                     continue;
                 }
                 if let Some((peer, item)) =
@@ -207,7 +210,11 @@ impl<E: Runtime> Replica<E> {
                     known_height,
                 })
             }
-            (Query::Groups { digest, .. }, _) if self.chain.get_block(digest).is_some() => None,
+            (Query::Groups { digest, .. } | Query::Transactions { digest, .. }, _)
+                if self.chain.get_block(digest).is_some() =>
+            {
+                None
+            }
             // A faulty peer may have responded first, and left out the ancestors.
             (&Query::Blocks { digest, .. }, _)
                 if self.chain.find_missing_block(digest).is_none() =>
@@ -223,14 +230,16 @@ impl<E: Runtime> Replica<E> {
         if let Some((index, root)) = self.epoch.find_index(&peer).zip(message.nonce_root) {
             self.pending.nonces.insert_peer_root(index, root, self.time.now_ms);
         }
-        let candidates =
-            self.offer_payloads(Payload::join_lists(message.submissions, message.groups));
+        let candidates = self.offer_payloads(Payload::join_lists(
+            message.submissions,
+            message.groups,
+            message.transactions,
+        ));
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
-        let mut unverified = Vec::new();
+        let (mut unverified, mut transactions) = (Vec::new(), Vec::new());
         for mut candidate in candidates {
-            // The peer may have committed a beacon that this server has not.
             if !self.pending.precheck_peer_payload(peer, &candidate, view)
-                || !candidate.attach_beacon(&self.epoch.network, self.chain.get_committed())
+                || !view.attach_state(&mut candidate)
             {
                 continue;
             }
@@ -238,6 +247,8 @@ impl<E: Runtime> Replica<E> {
             if matches!(&candidate.payload, Payload::Record(submission) if submission.work.is_some())
             {
                 unverified.push(candidate);
+            } else if let Payload::Transaction(transaction) = &candidate.payload {
+                transactions.push((transaction.get_size(), candidate));
             } else if candidate.verify_proof(&self.epoch.network) {
                 self.pending.accept_peer_payload(peer, candidate, view);
             } else {
@@ -248,6 +259,11 @@ impl<E: Runtime> Replica<E> {
         while !unverified.is_empty() {
             let records = unverified.drain(..unverified.len().min(PROOF_CHECK_SIZE));
             self.admission.queue_records(peer, records.collect());
+        }
+        while !transactions.is_empty() {
+            let (sizes, candidates): (Vec<usize>, _) =
+                transactions.drain(..transactions.len().min(PROOF_CHECK_SIZE)).unzip();
+            self.admission.queue_transactions(peer, candidates, sizes.iter().sum());
         }
         Ok(())
     }
@@ -278,7 +294,16 @@ impl<E: Runtime> Replica<E> {
                 list_blocks(&self.chain, &digest, above_height)
             }
             Query::Groups { digest, indexes } => list_groups(&self.chain, &digest, &indexes),
-            Query::Summary | Query::Pages(_) | Query::Extent { .. } => {
+            Query::Transactions { digest, indexes } => {
+                list_transactions(&self.chain, &digest, &indexes)
+            }
+            Query::Mixing(request) => {
+                if self.job_queries.try_send(JobQuery { peer, id, request }).is_ok() {
+                    return Ok(Dispatch::Done(Checked::Nothing));
+                }
+                None
+            }
+            Query::Summary | Query::Pages(_) | Query::Extent { .. } | Query::Blob { .. } => {
                 let (peers, replica) = (self.peers.clone(), self.handle.clone());
                 return Ok(Dispatch::Run(Job::Read { id, query, peer, peers, replica }));
             }
@@ -391,6 +416,9 @@ impl<E: Runtime> Replica<E> {
             }
             (_, Query::Groups { indexes, .. }, Some(QueryResponse::Groups(groups))) => {
                 self.offer_payloads(groups.into_iter().take(indexes.len()).map(Payload::Group));
+            }
+            (_, Query::Transactions { indexes, .. }, Some(QueryResponse::Transactions(list))) => {
+                self.offer_payloads(list.into_iter().take(indexes.len()).map(Payload::Transaction));
             }
             _ => {}
         }

@@ -19,16 +19,20 @@ use qcf_protocol::{
     change::readiness::Readiness,
     codec::{self, read_length, read_limited, read_list},
     constants::{MAX_BLOCK_GROUP_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
+    mixing::{MAX_BLOCK_TRANSACTION_COUNT, Transaction},
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
 
 use crate::ledger::Summary;
 pub use crate::ledger::{RecordKey, to_record_key};
+pub use crate::replica::mixing::{BLOB_PART_SIZE, JobRequest, JobResult};
 pub use crate::replica::recovery::transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT};
 
-/// The submissions and the groups in one gossip message, which the event loop takes in one step.
+/// The submissions, the transactions and the groups in one gossip message, which the event loop takes in one step.
 pub const MAX_PENDING_RECORD_COUNT: usize = 256;
 pub const MAX_PENDING_GROUP_COUNT: usize = 8;
+/// Holds a slice, which is the largest transaction.
+pub const MAX_PENDING_TRANSACTIONS_SIZE: usize = 400 << 10;
 /// The sum of all origins' quotas in any roster.
 pub const MAX_COMPACT_SUBMISSION_COUNT: usize = MAX_SERVER_COUNT;
 /// A header with the roots of three periods and two archives has 357 bytes.
@@ -44,7 +48,7 @@ pub enum ProposalMessage {
     Compact(Box<CompactBlock>),
 }
 
-/// A block that names its groups by key, for voters that have received them already. Its few
+/// A block that names its groups and transactions by key, for voters that have received them already. Its few
 /// submissions are whole, so that no server can make voters fetch one by gossiping it to the leader
 /// alone.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -58,6 +62,8 @@ pub struct CompactBlock {
     pub submissions: Vec<Submission>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
     pub groups: Vec<(RecordKey, Signature)>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_TRANSACTION_COUNT>")]
+    pub transactions: Vec<RecordKey>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_SERVER_COUNT>")]
     pub nonce_roots: Vec<Digest>,
 }
@@ -74,6 +80,8 @@ pub struct PendingMessage {
     pub submissions: Vec<Submission>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_GROUP_COUNT>")]
     pub groups: Vec<Arc<RecordGroup>>,
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_RECORD_COUNT>")]
+    pub transactions: Vec<Arc<Transaction>>,
 }
 
 /// A query or its response, with the id that pairs them, on `Channel::Recovery`.
@@ -98,6 +106,9 @@ pub enum QueryKind {
     Groups,
     Extent,
     Attestation,
+    Transactions,
+    Mixing,
+    Blob,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -128,6 +139,19 @@ pub enum Query {
     },
     /// A signature on this statement, or on the same with a higher bound.
     Attestation(Statement),
+    /// Like `Groups`.
+    Transactions {
+        digest: Digest,
+        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_TRANSACTION_COUNT>")]
+        indexes: Vec<u32>,
+    },
+    /// Answered once the job is done.
+    Mixing(Box<JobRequest>),
+    /// The [`BLOB_PART_SIZE`] bytes from `offset` on, or as many as there are.
+    Blob {
+        digest: Digest,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -145,6 +169,10 @@ pub enum QueryResponse {
         view_bound: u64,
         signature: multisig::Signature,
     },
+    Transactions(#[borsh(deserialize_with = "Transaction::read_list")] Vec<Arc<Transaction>>),
+    Mixing(Box<JobResult>),
+    /// `None` if the peer does not hold the blob.
+    Blob(Option<Vec<u8>>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -163,6 +191,13 @@ pub struct PeerStatus {
     pub held_votes: Vec<Vec<u8>>,
 }
 
+impl QueryKind {
+    /// Returns whether the receiver exempts the response from the rate at which it reads its peer.
+    pub fn is_refunded(self) -> bool {
+        matches!(self, Self::Pages | Self::Blob)
+    }
+}
+
 impl Query {
     pub fn get_kind(&self) -> QueryKind {
         match self {
@@ -173,6 +208,9 @@ impl Query {
             Self::Groups { .. } => QueryKind::Groups,
             Self::Extent { .. } => QueryKind::Extent,
             Self::Attestation(_) => QueryKind::Attestation,
+            Self::Transactions { .. } => QueryKind::Transactions,
+            Self::Mixing(_) => QueryKind::Mixing,
+            Self::Blob { .. } => QueryKind::Blob,
         }
     }
 }

@@ -43,14 +43,21 @@ pub fn list_blocks(chain: &Chain, digest: &Digest, above_height: u64) -> Option<
 }
 
 pub fn list_groups(chain: &Chain, digest: &Digest, indexes: &[u32]) -> Option<QueryResponse> {
-    let groups = &chain.get_block(digest)?.body.groups;
+    select_items(&chain.get_block(digest)?.body.groups, indexes).map(QueryResponse::Groups)
+}
+
+pub fn list_transactions(chain: &Chain, digest: &Digest, indexes: &[u32]) -> Option<QueryResponse> {
+    select_items(&chain.get_block(digest)?.body.transactions, indexes)
+        .map(QueryResponse::Transactions)
+}
+
+fn select_items<T: Clone>(items: &[T], indexes: &[u32]) -> Option<Vec<T>> {
     // A repeated index would make the response larger than the block.
     if !indexes.is_sorted_by(|left, right| left < right) {
         return None;
     }
     costs::record_table_accesses(indexes.len());
-    let groups = indexes.iter().map(|&index| groups.get(index as usize).cloned());
-    groups.collect::<Option<_>>().map(QueryResponse::Groups)
+    indexes.iter().map(|&index| items.get(index as usize).cloned()).collect()
 }
 
 pub fn create_summary(tip: &Tip) -> QueryResponse {

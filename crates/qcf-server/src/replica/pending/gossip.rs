@@ -1,15 +1,18 @@
-//! Decides when the records, groups and nonce roots of this server's clients go to which peers.
+//! Decides when the payloads and nonce roots of this server's clients go to which peers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use qcf_consensus::{Dissemination, PeerKey};
-use qcf_protocol::ServerIndex;
+use qcf_protocol::{Body, ServerIndex, mixing::Transaction};
 
 use super::pending_pool::PendingPool;
 use crate::replica::{
     consensus::{assembler::LOOKAHEAD_VIEW_COUNT, candidate::Payload},
     membership::epoch::Epoch,
-    peers::messages::{MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT, PendingMessage},
+    peers::messages::{
+        MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT, MAX_PENDING_TRANSACTIONS_SIZE,
+        PendingMessage,
+    },
     time::{RoundTrips, Time},
 };
 
@@ -122,23 +125,38 @@ impl Gossip {
             let entries = first_sequence
                 .into_iter()
                 .flat_map(|first| pending.mempool.list_own_entries(first));
-            let (submissions, groups) =
+            let Body { submissions, groups, transactions, .. } =
                 Payload::split_list(entries.map(|entry| entry.candidate.payload.clone()));
             let mut submissions = submissions.chunks(MAX_PENDING_RECORD_COUNT);
             let mut groups = groups.chunks(MAX_PENDING_GROUP_COUNT);
+            let mut transactions = transactions.as_slice();
             let mut nonce_root = nonce_root.filter(|_| has_nonce_root);
-            while nonce_root.is_some() || submissions.len() + groups.len() > 0 {
+            while nonce_root.is_some() || submissions.len() + groups.len() + transactions.len() > 0
+            {
                 let message = PendingMessage {
                     change: None,
                     nonce_root: nonce_root.take(),
                     submissions: submissions.next().unwrap_or_default().to_vec(),
                     groups: groups.next().unwrap_or_default().to_vec(),
+                    transactions: take_transactions(&mut transactions),
                 };
                 messages.push((recipients.clone(), message));
             }
         }
         Some(GossipAction::Send(messages))
     }
+}
+
+/// Removes as many from the start of `transactions` as one message holds.
+fn take_transactions(transactions: &mut &[Arc<Transaction>]) -> Vec<Arc<Transaction>> {
+    let mut size = 0;
+    let fitting = transactions.iter().take(MAX_PENDING_RECORD_COUNT).take_while(|transaction| {
+        size += transaction.get_size();
+        size <= MAX_PENDING_TRANSACTIONS_SIZE
+    });
+    // The rules take no transaction that is larger than a message.
+    let count = fitting.count().max(1).min(transactions.len());
+    transactions.split_off(..count).expect("the count is within the list").to_vec()
 }
 
 /// Returns the leaders from `first_view` on, each with its view, until [`TARGET_LEADER_COUNT`] of

@@ -1,7 +1,8 @@
-//! The records and groups that wait for a block, and the clients that wait for them.
+//! The records, groups and transactions that wait for a block, and the clients that wait for them.
 //!
-//! Each origin, which is a peer or this server's own clients, has one queue for records with work
-//! and one for the groups of each exit. A payload is stored once, and is in a queue of every origin
+//! Each origin, which is a peer or this server's own clients, has one queue for records with work,
+//! one for the groups of each exit, and one for each kind of transaction.
+//! A payload is stored once, and is in a queue of every origin
 //! that sent it. Capacities are fixed, so nothing that one origin or exit does affects another.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -10,19 +11,22 @@ use qcf_consensus::PeerKey;
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     Rejection,
+    mixing::Transaction,
     pass::{get_block_quota, get_group_window},
 };
 use tokio::sync::oneshot;
 
 use crate::ledger::RecordKey;
 use crate::replica::{
-    consensus::candidate::{Candidate, ProofRule},
+    consensus::candidate::{Candidate, Payload, ProofRule},
     peers::costs,
 };
 
 /// This server's queue of records with work holds its quota of this many blocks, which is most of
 /// the time that a request waits for its receipt.
 const WORK_QUEUE_BLOCK_COUNT: usize = 24;
+/// A slice has 340 kB, and its combiner submits it again if it is refused.
+const SLICE_QUEUE_CAPACITY: usize = 4;
 /// A peer may be a few blocks ahead, and so have replaced payloads that this server still holds.
 const PEER_CAPACITY_FACTOR: usize = 2;
 const MAX_WAITER_COUNT: usize = 4;
@@ -47,6 +51,16 @@ pub struct Entry {
 pub enum QueueKind {
     Work,
     Pass { exit: ed25519::PublicKey },
+    Transaction(TransactionKind),
+}
+
+/// Transactions of very different sizes and rates, which must not delay each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TransactionKind {
+    /// A hop or a server's statement.
+    Step,
+    Slice,
+    Envelopes,
 }
 
 /// The origin is a peer, or `None` for this server's own clients.
@@ -63,6 +77,29 @@ pub struct Mempool {
     next_sequence: u64,
     /// The entry number at which the next eviction scan starts.
     scan_start: u64,
+}
+
+impl TransactionKind {
+    /// In the order in which a block takes them.
+    pub const ALL: [Self; 3] = [Self::Step, Self::Slice, Self::Envelopes];
+
+    pub fn from_transaction(transaction: &Transaction) -> Self {
+        match transaction {
+            Transaction::Hop(_) | Transaction::Statement(_) => Self::Step,
+            Transaction::Slice(_) => Self::Slice,
+            Transaction::Envelopes(_) => Self::Envelopes,
+        }
+    }
+
+    /// Returns how many a block takes of one origin for each record with work. With 27 origins of 40,
+    /// that is 2,900 submissions of envelopes a second at the default block interval.
+    pub fn get_quota_factor(self) -> usize {
+        match self {
+            Self::Step => 4,
+            Self::Slice => 1,
+            Self::Envelopes => 16,
+        }
+    }
 }
 
 impl Entry {
@@ -121,6 +158,12 @@ impl Mempool {
         let own_capacity = match kind {
             QueueKind::Work => WORK_QUEUE_BLOCK_COUNT * get_block_quota(self.server_count),
             QueueKind::Pass { .. } => get_group_window(self.server_count),
+            QueueKind::Transaction(TransactionKind::Slice) => SLICE_QUEUE_CAPACITY,
+            QueueKind::Transaction(kind) => {
+                WORK_QUEUE_BLOCK_COUNT
+                    * kind.get_quota_factor()
+                    * get_block_quota(self.server_count)
+            }
         };
         self.queues.get(&(origin, kind)).map_or(0, BTreeMap::len)
             < own_capacity * origin.map_or(1, |_| PEER_CAPACITY_FACTOR)
@@ -130,11 +173,14 @@ impl Mempool {
     /// [`Self::enqueue_entry`]. Returns `false` if the queue of `origin` is full.
     pub fn insert(&mut self, candidate: Candidate, origin: Option<PeerKey>, now_ms: u64) -> bool {
         let key = candidate.get_key();
-        let kind =
-            match candidate.get_verified_rule().expect("an unverified proof entered the mempool") {
-                ProofRule::Work { .. } => QueueKind::Work,
-                ProofRule::Pass { exit } => QueueKind::Pass { exit },
-            };
+        let rule = candidate.get_verified_rule().expect("an unverified proof entered the mempool");
+        let kind = match (&candidate.payload, rule) {
+            (Payload::Transaction(transaction), _) => {
+                QueueKind::Transaction(TransactionKind::from_transaction(transaction))
+            }
+            (_, ProofRule::Pass { exit }) => QueueKind::Pass { exit },
+            _ => QueueKind::Work,
+        };
         if !self.entry_numbers.contains_key(&key) && self.has_capacity(origin, kind) {
             let (origins, waiters) = (Vec::new(), Vec::new());
             self.entry_numbers.insert(key, self.next_sequence);
@@ -207,7 +253,7 @@ impl Mempool {
                 self.scan_start = number;
                 break;
             }
-            record_count += entry.candidate.hashes.len();
+            record_count += entry.candidate.hashes.len().max(1);
             numbers.push(number);
         }
         numbers.extend(self.list_own_queues().flat_map(BTreeMap::values));

@@ -1,5 +1,6 @@
 //! What waits for a block, from its submission by a client to its dissemination.
 
+mod envelopes;
 pub(super) mod gossip;
 pub(super) mod mempool;
 pub(super) mod nonces;

@@ -1,14 +1,18 @@
-//! The records, nonces and change that wait for a block, with the rules by which they enter and
+//! The payloads, nonces and change that wait for a block, with the rules by which they enter and
 //! leave.
 
 use qcf_consensus::PeerKey;
-use qcf_protocol::{Change, Rejection, constants::MAX_CLOCK_LEAD_MS};
+use qcf_protocol::{
+    Change, Rejection, VerifyError,
+    constants::MAX_CLOCK_LEAD_MS,
+    mixing::{Envelope, MixingError, TableKind, Transaction},
+};
 
 use super::{
-    mempool::{Entry, Mempool, Outcome, OutcomeReply, QueueKind},
+    mempool::{Entry, Mempool, Outcome, OutcomeReply, QueueKind, TransactionKind},
     nonces::NoncePool,
 };
-use crate::ledger::Executed;
+use crate::ledger::{Executed, ProofContext, to_record_key};
 use crate::replica::{
     consensus::{
         candidate::{Candidate, Payload},
@@ -28,7 +32,7 @@ const CHANGE_BROADCAST_INTERVAL: RoundTrips = RoundTrips(10.0);
 const MAX_NONCE_ROOT_AGE: RoundTrips = RoundTrips(20.0);
 
 pub struct PendingPool {
-    /// The work or the pass of every entry is valid in the latest epoch.
+    /// The proofs of every entry are valid in the latest epoch.
     pub mempool: Mempool,
     pub nonces: NoncePool,
     /// Verified, and leads to the next epoch.
@@ -201,13 +205,61 @@ impl PendingPool {
 }
 
 impl ChainView<'_> {
-    /// Returns `None` unless every record of `candidate` is committed.
+    /// Gives `candidate` the committed state that its proofs depend on. Returns `false` if that is
+    /// missing, as when a peer has committed a block that this server has not.
+    #[must_use]
+    pub fn attach_state(&self, candidate: &mut Candidate) -> bool {
+        let Payload::Transaction(transaction) = &candidate.payload else {
+            return candidate.attach_beacon(&self.epoch.network, self.chain.get_committed());
+        };
+        self.check_transaction(transaction).map(|context| candidate.attach_context(context)).is_ok()
+    }
+
+    /// Returns `None` unless every record or envelope of `candidate` is committed.
     fn find_positions(&self, candidate: &Candidate) -> Option<Outcome> {
+        if let Payload::Transaction(transaction) = &candidate.payload {
+            let envelopes = Some(transaction.list_envelopes()).filter(|list| !list.is_empty())?;
+            let positions = envelopes.iter().map(|envelope| self.find_envelope(envelope));
+            return Some(Ok((
+                self.chain.get_committed().height,
+                positions.collect::<Option<_>>()?,
+            )));
+        }
         let records = candidate.payload.list_records().zip(&candidate.hashes);
         let positions = records.map(|((_, record), hashes)| {
             self.chain.get_index().get_position(&hashes.get_key(), record.get_expiry_s())
         });
         Some(Ok((self.chain.get_committed().height, positions.collect::<Option<_>>()?)))
+    }
+
+    fn find_envelope(&self, envelope: &Envelope) -> Option<u64> {
+        let log = self.epoch.network.get_mixing_slot(envelope.slot).ok()?.get_envelope_log();
+        let TableKind::Envelopes { expiry_s } = TableKind::from_table(log.period) else {
+            return None;
+        };
+        self.chain.get_index().get_position(&to_record_key(&envelope.compute_key()), expiry_s)
+    }
+
+    fn check_transaction(&self, transaction: &Transaction) -> Result<ProofContext, Rejection> {
+        let (ledger, index) = (self.chain.get_committed(), self.chain.get_index());
+        if ledger.config_digest != self.epoch.config_digest {
+            return Err(Rejection::Unavailable);
+        }
+        let find_position = |key: &_, expiry_s| index.get_position(key, expiry_s);
+        let context = ledger.check_transaction(
+            &self.epoch.network,
+            ledger.time_ms,
+            transaction,
+            find_position,
+        );
+        context.map_err(|error| match error {
+            VerifyError::Mixing(MixingError::SlotClosed { .. }) => Rejection::Expired,
+            VerifyError::Mixing(MixingError::BacklogFull { .. }) => Rejection::Overloaded,
+            VerifyError::Mixing(MixingError::RepeatedEnvelope) => Rejection::Invalid,
+            // The sender may have seen a later state.
+            VerifyError::Mixing(_) => Rejection::Unavailable,
+            _ => Rejection::Invalid,
+        })
     }
 
     /// Checks, except for its proof, that a block could hold `payload` within `lead_ms` from now.
@@ -226,6 +278,10 @@ impl ChainView<'_> {
                 let slot = slot.filter(|slot| ledger.has_pass_capacity(slot, group.records.len()));
                 slot.map(|slot| (QueueKind::Pass { exit: slot.exit }, slot.end_ms))
                     .ok_or(Rejection::Invalid)?
+            }
+            Payload::Transaction(transaction) => {
+                self.check_transaction(transaction)?;
+                return Ok(QueueKind::Transaction(TransactionKind::from_transaction(transaction)));
             }
         };
         let is_open = start_ms <= ledger.time_ms.max(self.time.wall_ms + lead_ms);

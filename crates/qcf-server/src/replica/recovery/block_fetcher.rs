@@ -96,10 +96,9 @@ impl BlockFetcher {
             }
             let is_retry = std::mem::replace(&mut fetch.has_sent_query, true);
             if let Some(proposer) = fetch.proposer
-                && let Some(indexes) = assembler.request_missing_groups(&digest)
+                && let Some(query) = assembler.request_missing_payloads(digest)
             {
-                assert!(!indexes.is_empty(), "a complete proposal was not rebuilt");
-                queries.push((proposer, Query::Groups { digest, indexes }));
+                queries.push((proposer, query));
                 fetch.holders.iter_mut().for_each(|(key, is_asked)| *is_asked |= *key == proposer);
                 fetch.groups_deadline_ms = time.add(GROUPS_TIMEOUT);
                 let has_other_holder = fetch.holders.iter().any(|(_, is_asked)| !is_asked);

@@ -11,7 +11,7 @@ use qcf_protocol::{Block, NonceProof};
 use tokio::sync::{mpsc, watch};
 
 use super::disk::{Disk, LogEntry, spawn_blocking_task};
-use crate::ledger::{Executed, IndexChecksum, IndexUpdate};
+use crate::ledger::{Append, Executed, IndexChecksum, IndexUpdate};
 use crate::replica::{KeySource, Tip, pending::nonces::NonceReply};
 
 /// The agreed time between two snapshots, and so about what a restart replays.
@@ -116,9 +116,8 @@ impl Committer {
 /// Appends once to each log.
 fn append_records(disk: &Disk, blocks: &[Arc<Executed>]) -> qcf_store::Result<()> {
     let mut appends = BTreeMap::new();
-    for (log, record, _, position) in blocks.iter().flat_map(|executed| executed.list_placements())
-    {
-        appends.entry(log).or_insert_with(|| (position, Vec::new())).1.push(*record);
+    for Append { log, record, position, .. } in blocks.iter().flat_map(|it| it.list_appends()) {
+        appends.entry(log).or_insert_with(|| (position, Vec::new())).1.push(record);
     }
     appends.iter().try_for_each(|(log, (position, records))| {
         disk.store.append(log.period, log.mailbox, *position, records)

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use qcf_consensus::{Channel, EngineEvent};
 use qcf_crypto::ed25519::Signature;
@@ -19,6 +20,9 @@ use qcf_protocol::{
     constants::{
         MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_GROUP_RECORD_COUNT,
         MAX_MAILBOX_BITS,
+    },
+    mixing::{
+        BatchId, Envelope, EnvelopeSubmission, HopId, MAX_BLOCK_TRANSACTION_COUNT, Transaction,
     },
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
@@ -44,6 +48,7 @@ struct Scenario<'a> {
     /// The servers that lead none of the next views. Each sends one message, with a full budget.
     senders: Vec<ServerIndex>,
     next_view: u64,
+    offered_blob: Option<Arc<Bytes>>,
 }
 
 #[test]
@@ -59,7 +64,8 @@ fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
             .await;
         let leaders: Vec<_> = (3..12).map(|view| harness.get_leader(view)).collect();
         let senders = (1..SERVER_COUNT as u16).filter(|index| !leaders.contains(index)).collect();
-        let mut scenario = Scenario { harness, committed, senders, next_view: 3 };
+        let mut scenario =
+            Scenario { harness, committed, senders, next_view: 3, offered_blob: None };
 
         let mut errors = Vec::new();
         for (name, kind) in list_message_kinds() {
@@ -131,6 +137,15 @@ fn create_costly_parameters(fixture: &Fixture, size: usize) -> Parameters {
     let address = Address::parse(&format!("{}@b.c", "é".repeat(32))).unwrap();
     let intake_addresses = vec![address.clone(); size / codec::encode(&address).len()];
     Parameters { intake_addresses, ..fixture.test.network.get_genesis().config.parameters.clone() }
+}
+
+/// Returns the most transactions of a block, which nearly fill it. None is valid.
+fn create_largest_transactions() -> Vec<Arc<Transaction>> {
+    let envelope = Envelope::deserialize(&mut &[0; 512][..]).unwrap();
+    let create_submission =
+        |beacon_number| EnvelopeSubmission { beacon_number, envelopes: vec![envelope.clone(); 3] };
+    let submissions = (0..MAX_BLOCK_TRANSACTION_COUNT as u32).map(create_submission);
+    submissions.map(|submission| Arc::new(Transaction::Envelopes(submission))).collect()
 }
 
 /// Finds the kinds by trying the tag bytes, so that a new one cannot be left out.
@@ -338,6 +353,31 @@ impl Scenario<'_> {
             QueryKind::Attestation => {
                 Query::Attestation(Statement { epoch: 1, nonce_root: digest, view_bound: 0 })
             }
+            QueryKind::Mixing => Query::Mixing(Box::new(JobRequest::CreateShares {
+                hop: HopId { batch: BatchId::default(), attempt: 0, index: 0 },
+                slice_index: 0,
+            })),
+            QueryKind::Blob => {
+                let blob = self
+                    .harness
+                    .replica
+                    .handle
+                    .blobs
+                    .offer_blob(digest, vec![0; BLOB_PART_SIZE].into());
+                self.offered_blob = Some(blob);
+                Query::Blob { digest, offset: 0 }
+            }
+            QueryKind::Transactions => {
+                let body = Body { transactions: create_largest_transactions(), ..Body::default() };
+                let indexes = (0..body.transactions.len() as u32).collect();
+                let header = Header {
+                    body_digest: body.compute_digest(),
+                    ..self.committed.block.header.clone()
+                };
+                let digest =
+                    self.harness.replica.chain.insert_block(Block { header, body }.into()).unwrap();
+                Query::Transactions { digest, indexes }
+            }
             QueryKind::Summary => Query::Summary,
             QueryKind::Extent => {
                 Query::Extent { extent: ExtentId { log: LOG, index: 0 }, length: 14_335 }
@@ -411,6 +451,20 @@ impl Scenario<'_> {
                     signature: qcf_crypto::multisig::Signature([0; 48]),
                 },
             ),
+            QueryKind::Mixing => (
+                query,
+                QueryResponse::Mixing(Box::new(JobResult::HopAttested(
+                    qcf_crypto::multisig::Signature([0; 48]),
+                ))),
+            ),
+            QueryKind::Blob => (query, QueryResponse::Blob(Some(vec![0; BLOB_PART_SIZE]))),
+            QueryKind::Transactions => {
+                let indexes = (0..MAX_BLOCK_TRANSACTION_COUNT as u32).collect();
+                (
+                    Query::Transactions { digest: Digest([1; 32]), indexes },
+                    QueryResponse::Transactions(create_largest_transactions()),
+                )
+            }
             QueryKind::Extent => (query, QueryResponse::Extent(vec![0; MAX_COPY_SIZE])),
             QueryKind::Summary => {
                 let summary = self.harness.replica.handle.get_tip().unwrap().create_summary();
@@ -430,9 +484,8 @@ impl Scenario<'_> {
                     &replica.pending.mempool,
                 );
                 let digest = header.compute_digest();
-                let indexes = replica.assembler.request_missing_groups(&digest).unwrap();
                 (
-                    Query::Groups { digest, indexes },
+                    replica.assembler.request_missing_payloads(digest).unwrap(),
                     QueryResponse::Groups(executed.block.body.groups.clone()),
                 )
             }

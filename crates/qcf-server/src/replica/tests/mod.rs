@@ -18,6 +18,7 @@ use qcf_crypto::{
     ed25519::SigningKey,
     meter::{self, Meter},
 };
+use qcf_mixnet::KeyShares;
 use qcf_protocol::{CompactTransition, Config, Network, Roster, ServerIndex};
 use tempfile::TempDir;
 
@@ -178,6 +179,18 @@ impl KeySource for FixedKeys {
     }
 
     fn save_loss_height(&self, _height: Option<super::LossHeight>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn load_mixing_shares(&self, _key_number: u64) -> anyhow::Result<Option<KeyShares>> {
+        Ok(None)
+    }
+
+    fn save_mixing_shares(&self, _key_number: u64, _shares: &KeyShares) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn erase_mixing_shares(&self, _is_unused: &dyn Fn(u64) -> bool) -> anyhow::Result<()> {
         Ok(())
     }
 

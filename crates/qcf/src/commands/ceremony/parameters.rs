@@ -139,6 +139,7 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
         pass_limit_per_s,
         cover_per_mailbox_per_hour,
         mixes,
+        has_server_mixing,
         relays,
         challenge_difficulty,
         dkim_domains,
@@ -149,6 +150,12 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
         Some(allowances) => vec![
             format!("overall allowance: {} records/s", allowances.overall_per_s),
             format!("mailbox allowance: {} records/s", allowances.mailbox_per_s),
+        ],
+        None if *has_server_mixing => vec![
+            "mixing: by the servers".into(),
+            format!("slot: {slot_s} s"),
+            format!("pass limit: {pass_limit_per_s} records/s"),
+            format!("cover: {cover_per_mailbox_per_hour} records/h in each mailbox"),
         ],
         None => vec![
             format!("slot: {slot_s} s"),
@@ -179,6 +186,7 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
 /// Returns what operators must know before they accept a network with fewer than two mixes.
 pub fn describe_mix_shortage(parameters: &Parameters) -> Option<String> {
     match parameters.mixes.len() {
+        _ if parameters.has_server_mixing => None,
         0 => Some("No mix is listed: requests and replies are refused until a change adds one with --mix.".into()),
         1 => Some("Only one mix is listed: it alone can link a sender to a mailbox. List four.".into()),
         _ => None,

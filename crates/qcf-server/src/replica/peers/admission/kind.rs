@@ -7,11 +7,13 @@ use qcf_protocol::constants::{
     MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_GROUP_RECORD_COUNT,
     MAX_SERVER_COUNT, RECORD_SIZE,
 };
+use qcf_protocol::mixing::{MAX_BLOCK_TRANSACTION_COUNT, MAX_BLOCK_TRANSACTIONS_SIZE};
 
 use super::Lane;
 use crate::replica::peers::messages::{
-    MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT, MAX_COMPACT_SUBMISSION_COUNT,
-    MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT, QueryKind, read_header,
+    BLOB_PART_SIZE, MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT, MAX_COMPACT_SUBMISSION_COUNT,
+    MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT, MAX_PENDING_TRANSACTIONS_SIZE, QueryKind,
+    read_header,
 };
 
 /// Holds the tags, ids and lengths of any message, a header and a certificate.
@@ -93,6 +95,7 @@ impl MessageKind {
     pub const fn get_size_limit(self) -> usize {
         const COMPACT_SIZE: usize = MAX_COMPACT_SUBMISSION_COUNT * SUBMISSION_SIZE
             + MAX_BLOCK_GROUP_COUNT * GROUP_OVERHEAD_SIZE
+            + MAX_BLOCK_TRANSACTION_COUNT * 16
             + NONCE_ROOTS_SIZE;
         const SUBMISSIONS_SIZE: usize =
             MAX_BLOCK_RECORD_COUNT * SUBMISSION_SIZE + MAX_BLOCK_GROUP_COUNT * GROUP_OVERHEAD_SIZE;
@@ -101,18 +104,25 @@ impl MessageKind {
                 Self::Engine => return MAX_ENGINE_MESSAGE_SIZE,
                 Self::CompactProposal => COMPACT_SIZE,
                 Self::CompactProposalWithChange => COMPACT_SIZE + MAX_CHANGE_SIZE,
-                Self::WholeProposal => SUBMISSIONS_SIZE + NONCE_ROOTS_SIZE + MAX_CHANGE_SIZE,
+                Self::WholeProposal => {
+                    SUBMISSIONS_SIZE
+                        + MAX_BLOCK_TRANSACTIONS_SIZE
+                        + NONCE_ROOTS_SIZE
+                        + MAX_CHANGE_SIZE
+                }
                 Self::PendingRecords => {
                     MAX_PENDING_RECORD_COUNT * SUBMISSION_SIZE
                         + MAX_PENDING_GROUP_COUNT * GROUP_SIZE
+                        + MAX_PENDING_TRANSACTIONS_SIZE
                 }
                 Self::PendingChange => MAX_CHANGE_SIZE,
                 Self::Query(QueryKind::Pages) => MAX_BATCH_PAGE_COUNT * 32,
                 Self::Query(QueryKind::Groups) => MAX_BLOCK_GROUP_COUNT * 4,
+                Self::Query(QueryKind::Transactions) => MAX_BLOCK_TRANSACTION_COUNT * 4,
                 Self::EpochEnd
                 | Self::Readiness
                 | Self::Query(_)
-                | Self::Response(QueryKind::Attestation)
+                | Self::Response(QueryKind::Attestation | QueryKind::Mixing)
                 | Self::Refusal => 0,
                 // A transition holds the parameters of one change and the roster of another.
                 Self::Response(QueryKind::Status) => 2 * MAX_CHANGE_SIZE + 2 * FRAMING_SIZE,
@@ -125,6 +135,8 @@ impl MessageKind {
                 }
                 Self::Response(QueryKind::Groups) => MAX_BLOCK_GROUP_COUNT * GROUP_SIZE,
                 Self::Response(QueryKind::Extent) => qcf_store::MAX_COPY_SIZE,
+                Self::Response(QueryKind::Transactions) => MAX_BLOCK_TRANSACTIONS_SIZE,
+                Self::Response(QueryKind::Blob) => BLOB_PART_SIZE,
             }
     }
 
@@ -134,7 +146,13 @@ impl MessageKind {
             Self::Engine => return None,
             Self::CompactProposal
             | Self::Response(
-                QueryKind::Pages | QueryKind::Groups | QueryKind::Extent | QueryKind::Attestation,
+                QueryKind::Pages
+                | QueryKind::Groups
+                | QueryKind::Extent
+                | QueryKind::Attestation
+                | QueryKind::Transactions
+                | QueryKind::Mixing
+                | QueryKind::Blob,
             )
             | Self::Refusal => Lane::Blocks,
             Self::CompactProposalWithChange
@@ -143,7 +161,9 @@ impl MessageKind {
             Self::PendingRecords => Lane::Gossip,
             Self::PendingChange => Lane::GossipChecks,
             Self::EpochEnd | Self::Response(QueryKind::Status) => Lane::RecoveryChecks,
-            Self::Query(QueryKind::Pages | QueryKind::Summary | QueryKind::Extent) => Lane::Reads,
+            Self::Query(
+                QueryKind::Pages | QueryKind::Summary | QueryKind::Extent | QueryKind::Blob,
+            ) => Lane::Reads,
             Self::Query(QueryKind::Attestation) => Lane::Attestations,
             Self::Query(_) | Self::Readiness => Lane::Queries,
         })

@@ -29,7 +29,9 @@ pub enum Lane {
     GossipChecks,
     /// Checkpoints and transitions.
     RecoveryChecks,
-    /// Queries for pages and summaries.
+    /// The proofs of gossiped transactions.
+    TransactionChecks,
+    /// Queries for pages, summaries and blobs.
     Reads,
 }
 
@@ -73,7 +75,7 @@ struct PeerQueue<T> {
 
 impl Lane {
     /// In order of priority.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Blocks,
         Self::Queries,
         Self::Attestations,
@@ -81,10 +83,12 @@ impl Lane {
         Self::BlockDecoding,
         Self::GossipChecks,
         Self::RecoveryChecks,
+        Self::TransactionChecks,
         Self::Reads,
     ];
 
-    /// A third of the rates' sum is what faulty peers can take: 0.3 of a core.
+    /// A third of the rates' sum is what faulty peers can take: 0.3 of a core, and 0.5 more if
+    /// they pay the work of that many envelopes.
     pub const fn get_limits(self) -> LaneLimits {
         let (worker_count, cpu_ms_per_s, burst_ms, max_item_count, max_size) = match self {
             Self::Blocks => (0, 1000, None, 64, 12 * MIB),
@@ -94,6 +98,7 @@ impl Lane {
             Self::BlockDecoding => (2, 1000, None, 16, 6 * MIB),
             Self::GossipChecks => (1, 120, Some(100), 256, MIB),
             Self::RecoveryChecks => (1, 80, Some(30), 8, MIB / 2),
+            Self::TransactionChecks => (2, 1600, Some(200), 256, 2 * MIB),
             Self::Reads => (2, 400, Some(20), 64, MIB / 4),
         };
         LaneLimits {

@@ -80,7 +80,7 @@ pub enum Item {
     Message(MessageKind, Bytes),
     /// Not yet decoded, with the query that it answers.
     Response(PendingQuery, Bytes),
-    /// Gossiped records whose work is not yet verified.
+    /// Gossiped records or transactions whose proofs are not yet verified.
     Records(Vec<Candidate>),
 }
 
@@ -238,6 +238,11 @@ impl Admission {
         self.get_lane(Lane::GossipChecks).push_item(peer, Item::Records(records), size);
     }
 
+    /// Queues the `transactions` of `peer`, of `size` bytes, for the verification of their proofs.
+    pub fn queue_transactions(&mut self, peer: PeerKey, transactions: Vec<Candidate>, size: usize) {
+        self.get_lane(Lane::TransactionChecks).push_item(peer, Item::Records(transactions), size);
+    }
+
     pub fn get_lane(&mut self, lane: Lane) -> &mut FairQueue<Item> {
         &mut self.lanes[lane as usize]
     }
@@ -256,8 +261,9 @@ impl Admission {
         if let Some(account) = self.accounts.get_mut(peer) {
             account.ignored_until_ms = time.add(IGNORE_DURATION);
         }
-        self.get_lane(Lane::Gossip).clear_queue(peer);
-        self.get_lane(Lane::GossipChecks).clear_queue(peer);
+        for lane in [Lane::Gossip, Lane::GossipChecks, Lane::TransactionChecks] {
+            self.get_lane(lane).clear_queue(peer);
+        }
     }
 
     /// Returns whether `peer` may be sent a response of `kind` with content.
@@ -265,7 +271,7 @@ impl Admission {
         let account = self.accounts.get(peer);
         account.is_some_and(|account| {
             account.response_budget.has_capacity(self.response_rate, time.now_ms)
-                && (kind == QueryKind::Pages
+                && (kind.is_refunded()
                     || account.unread_budget.has_capacity(self.get_read_rate(), time.now_ms))
         })
     }
@@ -274,7 +280,7 @@ impl Admission {
         let read_rate = self.get_read_rate();
         if let Some(account) = self.accounts.get_mut(peer) {
             account.response_budget.charge(self.response_rate, size as u64, time.now_ms);
-            if kind != QueryKind::Pages {
+            if !kind.is_refunded() {
                 account.unread_budget.charge(read_rate, size as u64, time.now_ms);
             }
         }
@@ -385,7 +391,7 @@ impl Admission {
             queue.set_part_count(match lane {
                 // A voter that lacks gossip must fetch it, which would make its views longer still.
                 // Reads depend on attestations most while views fail.
-                Lane::Gossip | Lane::Attestations => self.server_count,
+                Lane::Gossip | Lane::Attestations | Lane::TransactionChecks => self.server_count,
                 Lane::Reads => {
                     divisor
                         * self.server_count.min(SHARED_READS_DIVISOR * self.reading_count.max(1))
@@ -400,7 +406,7 @@ impl Admission {
         self.update_lane_rates();
     }
 
-    /// Returns the rate at which a peer reads anything but the pages that it verifies. Responses
+    /// Returns the rate at which a peer reads any response that it does not refund. Responses
     /// beyond it would wait ahead of this server's votes.
     fn get_read_rate(&self) -> Rate {
         let amount_per_s = get_peer_byte_rate(self.server_count) as u64;

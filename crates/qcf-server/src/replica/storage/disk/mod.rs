@@ -173,8 +173,7 @@ impl Disk {
     /// needs.
     pub fn save_snapshot(&self, tip: &Tip, index_checksum: IndexChecksum) -> anyhow::Result<()> {
         self.index_log.sync()?;
-        let first_period = tip.ledger.list_periods().next().unwrap_or(0);
-        self.store.snapshot(first_period, &encode_snapshot(tip, index_checksum))?;
+        self.store.snapshot(tip.ledger.get_retention(), &encode_snapshot(tip, index_checksum))?;
         self.index_log.remove_expired(tip.ledger.expiry_cutoff_ms)?;
         self.block_log.prune(tip.ledger.height)?;
         self.quarantine.remove_if_replaced(tip.ledger.height)
@@ -209,7 +208,7 @@ pub fn omit_damaged<T>(read: qcf_store::Result<Option<T>>) -> qcf_store::Result<
 
 /// Returns whether `store` has deleted a period of `summary`, whose state it then cannot hold.
 pub fn has_deleted_period(network: &Network, store: &Store, summary: &Summary) -> bool {
-    summary.list_heads(network).next().is_some_and(|(log, _)| store.is_deleted(log.period))
+    summary.list_tables(network).any(|table| store.is_deleted(table))
 }
 
 /// Returns the ledger of the verified `summary`, and the unexpired records that `base` lacks.

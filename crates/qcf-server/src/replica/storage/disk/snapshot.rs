@@ -67,7 +67,7 @@ pub fn recover_snapshot(
     network.restore_transitions(transitions)?;
     summary.verify(network)?;
     let header = &summary.checkpoint.header;
-    let cutoff_ms = network.get_schedule().get_expiry_cutoff_ms(header.time_ms);
+    let cutoff_ms = summary.get_expiry_cutoff_ms(network);
     let state = if let Some(DerivedState { peaks, index_checksum }) = derived
         && let Some(index) = index_log.take_index(header.height, header.time_ms, cutoff_ms, index_checksum)
         // Release 0.2 dropped the records with a period's last expiry before its closing.

@@ -1,7 +1,9 @@
 //! The validity rules of a block. A leader builds with them and a voter checks with them.
 
+mod transactions;
+
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -17,7 +19,10 @@ use qcf_protocol::{
     record::compute_record_id,
 };
 
-use super::{Ledger, Mailbox, PeriodState, RecordKey, allowance::take_token, to_record_key};
+use super::{
+    IndexKey, Ledger, Mailbox, PeriodState, ProofContext, RecordKey, allowance::take_token,
+    to_record_key,
+};
 
 /// Why a block, or one record of it, is not valid on its parent.
 pub type Invalid = VerifyError;
@@ -26,17 +31,31 @@ pub type Invalid = VerifyError;
 pub struct Executed {
     pub block: Arc<Block>,
     pub ledger: Arc<Ledger>,
-    /// The key of each of the block's submissions, and then of each of its groups.
+    /// The key of each of the block's submissions, groups and transactions, in that order.
     pub payload_keys: Vec<RecordKey>,
     /// The key and position of each record of the body. A group's record has none if it is a repeat.
     pub placements: Vec<Option<(RecordKey, u64)>>,
-    /// Each key with its expiry, as in the `RecordIndex`, so that a commit changes no verdict on
-    /// two records with one key.
-    pub keys: HashSet<(RecordKey, u32)>,
+    /// What the transactions append.
+    pub derived_appends: Vec<Append>,
+    /// What the proofs of each transaction must be verified against.
+    pub proof_contexts: Vec<ProofContext>,
+    /// The positions by key and expiry, as in the `RecordIndex`, so that a commit changes no verdict
+    /// on two records with one key.
+    pub keys: HashMap<IndexKey, u64>,
     /// The configuration that the block's change leads to.
     pub next_config: Option<Config>,
     /// Whether the block drops pass counts before their release deadline, as release 0.2 did.
     pub has_legacy_pass_expiry: bool,
+}
+
+/// One record that a block adds to a log.
+#[derive(Clone, Copy)]
+pub struct Append {
+    pub log: LogId,
+    pub record: Record,
+    pub position: u64,
+    /// `None` for a record that the `RecordIndex` omits.
+    pub key: Option<IndexKey>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,20 +72,24 @@ pub struct Executor<'a> {
     payload_keys: Vec<RecordKey>,
     group_count: usize,
     placements: Vec<Option<(RecordKey, u64)>>,
-    keys: HashSet<(RecordKey, u32)>,
+    derived_appends: Vec<Append>,
+    proof_contexts: Vec<ProofContext>,
+    transactions_size: usize,
+    keys: HashMap<IndexKey, u64>,
     changed_logs: BTreeSet<LogId>,
 }
 
 /// Checks `block` against `parent`, in the latest epoch of `network`.
 ///
-/// `is_included` says whether an ancestor holds a record. Work and passes are costly, and do not
-/// depend on the state, so a voter verifies them afterwards.
+/// `find_position` returns that of a record in an ancestor. Work, passes and the proofs of
+/// transactions are costly, so a voter verifies them afterwards.
 pub fn execute_block(
     network: &Network,
     parent: &Ledger,
     block: &Arc<Block>,
-    is_included: impl Fn(&RecordKey, u32) -> bool,
+    find_position: impl Fn(&RecordKey, u32) -> Option<u64>,
 ) -> Result<Executed, Invalid> {
+    let is_included = |key: &RecordKey, expiry_s| find_position(key, expiry_s).is_some();
     let mut executor = Executor::new(network, parent, block.header.view, block.header.time_ms)?;
     for submission in &block.body.submissions {
         let RecordHashes { id, leaf } = RecordHashes::new(submission.log, &submission.record);
@@ -76,7 +99,14 @@ pub fn execute_block(
     }
     for group in &block.body.groups {
         let (id, hashes) = hash_group(group);
-        executor.add_group(group, to_record_key(&id), &hashes, &is_included)?;
+        executor.add_group(group, to_record_key(&id), &hashes, is_included)?;
+    }
+    for transaction in &block.body.transactions {
+        executor.add_transaction(
+            transaction,
+            to_record_key(&transaction.compute_id()),
+            &find_position,
+        )?;
     }
     let (mut header, next_config) = executor.create_header(&block.body)?;
     // A block log may be older than release deadlines. No honest server votes for such a block.
@@ -114,12 +144,14 @@ impl RecordHashes {
 }
 
 impl Executed {
-    /// Returns each record that the block appends, with its log, key and position.
-    pub fn list_placements(&self) -> impl Iterator<Item = (LogId, &Record, RecordKey, u64)> {
+    /// Returns each record that the block appends, in order.
+    pub fn list_appends(&self) -> impl Iterator<Item = Append> {
         let records = self.block.body.list_records().zip(&self.placements);
-        records.filter_map(|((log, record), placement)| {
-            placement.map(|(key, position)| (log, record, key, position))
-        })
+        let placed = records.filter_map(|((log, &record), placement)| {
+            let (key, position) = (*placement)?;
+            Some(Append { log, record, position, key: Some((key, record.get_expiry_s())) })
+        });
+        placed.chain(self.derived_appends.iter().copied())
     }
 }
 
@@ -140,19 +172,21 @@ impl<'a> Executor<'a> {
         require_increase(Field::View, view, parent_view)?;
         require_increase(Field::BlockTime, time_ms, parent.time_ms)?;
         let get_state = |period| {
-            let create_state =
-                || Arc::new(PeriodState::create_empty(period, &network.get_latest_layout(period)));
+            let create_state = || {
+                let mailbox_count = network.get_latest_layout(period).get_mailbox_count();
+                Arc::new(PeriodState::create_empty(period, mailbox_count))
+            };
             parent.get_period(period).cloned().unwrap_or_else(create_state)
         };
         let tables = network.get_schedule().list_tables(time_ms);
         let has_table = |period: &u32| !(is_archive(*period) && config.parameters.is_legacy());
-        let periods = tables.filter(has_table).map(get_state).collect();
+        let mixing_tables = parent.periods.iter().filter(|state| !state.holds_mailboxes()).cloned();
+        let periods = tables.filter(has_table).map(get_state).chain(mixing_tables).collect();
         let mut ledger = Ledger {
             epoch: config.epoch,
             view,
             height: parent.height + 1,
             time_ms,
-            expiry_cutoff_ms: network.get_schedule().get_expiry_cutoff_ms(time_ms),
             periods,
             ..parent.clone()
         };
@@ -171,6 +205,13 @@ impl<'a> Executor<'a> {
                 parent.digest,
             );
         }
+        if config.parameters.has_server_mixing {
+            ledger.control.mixing.get_or_insert_default().advance_time(
+                network,
+                time_ms,
+                parent.digest,
+            );
+        }
         Ok(Self {
             network,
             parent_digest: parent.digest,
@@ -178,7 +219,10 @@ impl<'a> Executor<'a> {
             payload_keys: Vec::new(),
             group_count: 0,
             placements: Vec::new(),
-            keys: HashSet::new(),
+            derived_appends: Vec::new(),
+            proof_contexts: Vec::new(),
+            transactions_size: 0,
+            keys: HashMap::new(),
             changed_logs: BTreeSet::new(),
         })
     }
@@ -195,7 +239,7 @@ impl<'a> Executor<'a> {
         let (log, time_ms) = (submission.log, self.ledger.time_ms);
         let expiry_s = submission.record.get_expiry_s();
         self.check_capacity(1)?;
-        require(!self.keys.contains(&(key, expiry_s)), VerifyError::Duplicate(Field::Record))?;
+        require(!self.keys.contains_key(&(key, expiry_s)), VerifyError::Duplicate(Field::Record))?;
         if let Some(allowances) = self.network.get_config().parameters.legacy_allowances {
             self.charge_legacy_record(submission, allowances)?;
         } else {
@@ -239,7 +283,7 @@ impl<'a> Executor<'a> {
             },
         )?;
         let is_new = |executor: &Self, key| {
-            !executor.keys.contains(&(key, slot.expiry_s)) && !is_included(&key, slot.expiry_s)
+            !executor.keys.contains_key(&(key, slot.expiry_s)) && !is_included(&key, slot.expiry_s)
         };
         // Otherwise a leader could use up the slot's pass limit by repeating one group.
         let has_new_record = hashes.iter().any(|hashes| is_new(self, hashes.get_key()));
@@ -305,12 +349,18 @@ impl<'a> Executor<'a> {
     }
 
     fn append_record(&mut self, log: LogId, key: RecordKey, expiry_s: u32, leaf: Digest) {
+        let position = self.push_leaf(log, leaf, Some((key, expiry_s)));
+        self.placements.push(Some((key, position)));
+    }
+
+    /// Returns the position of `leaf`.
+    fn push_leaf(&mut self, log: LogId, leaf: Digest, key: Option<IndexKey>) -> u64 {
         let frontier = &mut self.get_mailbox_mut(log).frontier;
         let position = frontier.get_length();
         frontier.push(leaf);
-        self.placements.push(Some((key, position)));
-        self.keys.insert((key, expiry_s));
+        self.keys.extend(key.zip(Some(position)));
         self.changed_logs.insert(log);
+        position
     }
 
     fn get_mailbox_mut(&mut self, log: LogId) -> &mut Mailbox {
@@ -324,11 +374,18 @@ impl<'a> Executor<'a> {
         require_range(Field::NonceRootCount, body.nonce_roots.len(), 0..=server_count)?;
         let mut next_config = None;
         if let Some(change) = &body.change {
+            self.check_change(change)?;
             let config = change.apply(self.network, self.ledger.time_ms)?;
+            if let Some(mixing) = &mut self.ledger.control.mixing
+                && change.handover.is_some()
+            {
+                mixing.keys.leave_roster();
+            }
             self.ledger.config_digest = next_config.insert(config).compute_digest();
             self.ledger.control.penalties = Penalties::default();
         }
         self.update_tables();
+        self.ledger.update_mixing_tables(self.network);
         let ledger = &self.ledger;
         let header = Header {
             version: PROTOCOL_VERSION,
@@ -341,7 +398,9 @@ impl<'a> Executor<'a> {
             config_digest: ledger.config_digest,
             nonce_root: body.build_nonce_tree().get_root(),
             control_digest: ledger.control.compute_digest(),
-            period_roots: ledger.periods.iter().map(|state| state.table.get_root()).collect(),
+            period_roots: (ledger.periods.iter().filter(|state| state.holds_mailboxes()))
+                .map(|state| state.table.get_root())
+                .collect(),
         };
         Ok((header, next_config))
     }
@@ -364,15 +423,17 @@ impl<'a> Executor<'a> {
     }
 
     fn finish(self, block: Arc<Block>, next_config: Option<Config>) -> Executed {
-        let (digest, beacon_proof) =
-            (block.header.compute_digest(), self.ledger.control.prove_beacon());
-        let ledger = Arc::new(Ledger { digest, beacon_proof, ..self.ledger });
-        let Self { payload_keys, placements, keys, .. } = self;
+        let (digest, (beacon_proof, mixing_proof)) =
+            (block.header.compute_digest(), self.ledger.control.create_proofs());
+        let ledger = Arc::new(Ledger { digest, beacon_proof, mixing_proof, ..self.ledger });
+        let Self { payload_keys, placements, derived_appends, proof_contexts, keys, .. } = self;
         Executed {
             block,
             ledger,
             payload_keys,
             placements,
+            derived_appends,
+            proof_contexts,
             keys,
             next_config,
             has_legacy_pass_expiry: false,

@@ -1,0 +1,111 @@
+//! What a sender asks a server that mixes.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_mixnet::EncryptionKey;
+
+use super::{
+    Acceptance, BatchId, EnvelopeSubmission, KeyAnnouncement, MixingError, MixingProof, SlotKey,
+    VerifiedMixingView,
+};
+use crate::{Checkpoint, HeadProof, Network, Nonce, NonceProof, VerifyError, error::require};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MixingRequest {
+    /// Answered with [`MixingResponse::Terms`] once a checkpoint holds the nonce.
+    Terms(Nonce),
+    /// Answered with [`MixingResponse::Accepted`] once a checkpoint holds the envelopes. Repeating it
+    /// is safe.
+    Submit(EnvelopeSubmission),
+    /// Asks where the manifests of the batches `first..=last` of one slot are. Answered at once with
+    /// [`MixingResponse::Manifests`].
+    FindManifests { first: BatchId, last: BatchId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MixingResponse {
+    Terms(SendTerms),
+    Accepted(Acceptance),
+    Manifests(ManifestRange),
+}
+
+/// What a sender needs to create an envelope. It is the same for every recipient.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SendTerms {
+    pub checkpoint: Checkpoint,
+    pub nonce_proof: NonceProof,
+    pub state: MixingProof,
+    /// One for each announcement of `state`.
+    pub keys: Vec<EncryptionKey>,
+}
+
+#[derive(Clone, Debug)]
+pub struct VerifiedSendTerms {
+    view: VerifiedMixingView,
+    keys: Vec<EncryptionKey>,
+}
+
+/// The server's latest state, and its claim of where the requested manifests are. A reader checks that
+/// claim against the records before and after `start..end`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ManifestRange {
+    pub checkpoint: Checkpoint,
+    pub state: MixingProof,
+    /// `None` if the slot's period has no log of manifests.
+    pub head: Option<HeadProof>,
+    pub start: u64,
+    pub end: u64,
+}
+
+impl SendTerms {
+    /// Verifies that the terms are newer than `nonce`.
+    pub fn verify(
+        self,
+        network: &Network,
+        nonce: &Nonce,
+    ) -> Result<VerifiedSendTerms, VerifyError> {
+        let checkpoint = self.checkpoint.verify(network)?;
+        self.nonce_proof.verify(nonce, &checkpoint)?;
+        let view = self.state.verify(checkpoint)?;
+        let announced = view.get_view().keys.iter().map(|announcement| announcement.key_digest);
+        let is_announced = announced.eq(self.keys.iter().map(KeyAnnouncement::hash_key));
+        require(is_announced, MixingError::WrongSubject)?;
+        Ok(VerifiedSendTerms { view, keys: self.keys })
+    }
+}
+
+impl VerifiedSendTerms {
+    pub fn get_view(&self) -> &VerifiedMixingView {
+        &self.view
+    }
+
+    /// Returns the slots whose keys these terms fix.
+    pub fn get_open_slots(&self, network: &Network) -> Range<u64> {
+        network.get_open_slots(self.view.get_checkpoint().get_header().time_ms)
+    }
+
+    /// Returns the open slot `number` with its key.
+    pub fn get_slot_key(&self, network: &Network, number: u64) -> Result<SlotKey, VerifyError> {
+        MixingError::check_open(number, &self.get_open_slots(network))?;
+        let mut keys = self.view.get_view().keys.iter().zip(&self.keys);
+        let (announcement, key) = keys
+            .rfind(|(announcement, _)| announcement.first_slot <= number)
+            .ok_or(MixingError::NoKey { slot: number })?;
+        Ok(SlotKey {
+            slot: network.get_mixing_slot(number)?,
+            key_number: announcement.number,
+            key: *key,
+        })
+    }
+}
+
+impl MixingError {
+    pub fn check_open(slot: u64, open_slots: &Range<u64>) -> Result<(), Self> {
+        match slot {
+            _ if slot < open_slots.start => Err(Self::SlotClosed { slot }),
+            _ if slot >= open_slots.end => Err(Self::SlotNotOpen { slot }),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Mixing by the servers: the ledger accepts envelopes, f + 1 servers shuffle each batch with proofs,
+//! and f + 1 decrypt it. `docs/mixing.md` is the specification, and `qcf-mixnet` has the proofs.
+
+mod acceptance;
+mod envelope;
+mod manifest;
+mod message;
+mod slot;
+mod state;
+mod tables;
+mod transaction;
+
+pub use acceptance::{Acceptance, EnvelopeProof, VerifiedAcceptance};
+pub use envelope::{
+    ENVELOPE_RECORD_COUNT, Envelope, EnvelopeContent, EnvelopeSubmission, SlotKey, StoredEnvelope,
+    WorkBeacon,
+};
+pub use manifest::{MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart};
+pub use message::{ManifestRange, MixingRequest, MixingResponse, SendTerms, VerifiedSendTerms};
+pub use qcf_mixnet::SealingSecret;
+pub use slot::{BatchId, MixingSlot, compute_cover_count};
+pub use state::{KeyAnnouncement, MixingProof, MixingView, VerifiedMixingView};
+pub use tables::{Retention, TableKind, get_manifest_log};
+pub use transaction::{
+    Attestations, DkgStep, HopCertificate, HopId, HopStatement, SignedHop, SignedStatement,
+    SliceCertificate, SliceResult, Statement, Transaction,
+};
+
+use crate::{ServerIndex, roster::get_fault_limit};
+
+/// A block starts a new [`WorkBeacon`] in each interval of this length.
+pub const BEACON_INTERVAL_MS: u64 = 10 * 60 * 1000;
+/// Blocks take work for this long from the start of its beacon's interval.
+pub const WORK_LIFETIME_MS: u64 = 8 * BEACON_INTERVAL_MS;
+/// The envelopes that a block takes together or not at all.
+pub const MAX_SUBMISSION_ENVELOPE_COUNT: usize = 4;
+pub const MAX_BATCH_ROW_COUNT: u32 = qcf_mixnet::MAX_ROW_COUNT as u32;
+/// Leaves half of the largest batch for envelopes.
+pub const MAX_COVER_COUNT: u32 = MAX_BATCH_ROW_COUNT / 2;
+/// Over 6,000 envelopes a second at the default block interval.
+pub const MAX_BLOCK_TRANSACTION_COUNT: usize = 1024;
+/// The encoded size of a block's transactions: 1,024 envelopes and three slices.
+pub const MAX_BLOCK_TRANSACTIONS_SIZE: usize = 1536 << 10;
+
+/// Why a transaction is not valid on a state. It may be valid on an earlier or a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MixingError {
+    #[error("the servers of this network do not mix")]
+    NotEnabled,
+    #[error("slot {slot} has ended")]
+    SlotClosed { slot: u64 },
+    #[error("slot {slot} takes no envelopes yet")]
+    SlotNotOpen { slot: u64 },
+    #[error("the servers have not finished generating a key for slot {slot}")]
+    NoKey { slot: u64 },
+    #[error("beacon {number} has expired, or has not been drawn")]
+    UnknownBeacon { number: u32 },
+    #[error("{envelope_count} envelopes in {batch_count} batches wait, which is the limit")]
+    BacklogFull { envelope_count: u64, batch_count: usize },
+    #[error("an earlier envelope has the same first point")]
+    RepeatedEnvelope,
+    #[error("batch {batch} is not at this step")]
+    WrongStep { batch: BatchId },
+    #[error("key generation {number} is not at this step")]
+    WrongKeyStep { number: u64 },
+    #[error("server {index} has already taken this step")]
+    RepeatedServer { index: ServerIndex },
+    #[error("the roster cannot change while {batch_count} batches are unfinished")]
+    UnfinishedBatches { batch_count: usize },
+    #[error("the servers mix, and the separate mixes cannot return")]
+    MixesAfterServerMixing,
+    #[error("the answer is for another envelope or key")]
+    WrongSubject,
+}
+
+/// Returns f + 1: the number of hops, of attesters, of dealers, and of shares that decrypt.
+pub const fn get_threshold(server_count: usize) -> usize {
+    get_fault_limit(server_count) + 1
+}

@@ -1,0 +1,271 @@
+//! Which transactions a state takes, and how they change it. `proofs.rs` has the costly checks.
+
+use qcf_protocol::{
+    Network, ServerIndex, VerifyError,
+    error::{Field, require, require_distinct, require_equal, require_range},
+    mixing::{
+        BatchId, DkgStep, EnvelopeSubmission, HopCertificate, HopId, MAX_SUBMISSION_ENVELOPE_COUNT,
+        MixingError, MixingSlot, SignedStatement, SliceResult, SlotKey, Statement, Transaction,
+        get_threshold,
+    },
+};
+
+use super::{Batch, LateAppend, MixingState, ProofContext, batch::HopOutput};
+
+/// Twice the slots of 1 s that are open at once.
+const MAX_BATCH_COUNT: usize = 256;
+/// Unfinished batches hold the envelopes of this long at `pass_limit_per_s`, or of a longer slot.
+const MIN_BACKLOG_S: u32 = 1200;
+
+impl MixingState {
+    /// Checks that a block at `time_ms` may apply `transaction` to this state, except for repeated
+    /// envelopes. Returns what its proofs must be verified against.
+    pub(in crate::ledger) fn check_transaction(
+        &self,
+        network: &Network,
+        time_ms: u64,
+        transaction: &Transaction,
+    ) -> Result<ProofContext, VerifyError> {
+        match transaction {
+            Transaction::Envelopes(submission) => {
+                self.check_envelopes(network, time_ms, submission)
+            }
+            Transaction::Hop(certificate) => self.check_hop(network, certificate),
+            Transaction::Slice(certificate) => {
+                self.check_slice(network, time_ms, &certificate.result)
+            }
+            Transaction::Statement(signed) => {
+                let SignedStatement { server, statement, .. } = &**signed;
+                let server_count = network.get_config().roster.members.len();
+                let unknown = VerifyError::UnknownServer { index: *server, server_count };
+                require(usize::from(*server) < server_count, unknown)?;
+                match statement {
+                    Statement::Dkg { number, step } => {
+                        self.check_dkg_step(network, *server, *number, step)
+                    }
+                    Statement::OutputLost(hop) => self.check_loss_report(*server, hop),
+                }
+            }
+        }
+    }
+
+    /// Adds an envelope at `position` of the log of `slot`. Returns its batch and the batch's key.
+    pub(in crate::ledger) fn add_envelope(
+        &mut self,
+        slot: MixingSlot,
+        position: u64,
+        time_ms: u64,
+    ) -> (BatchId, u64) {
+        let id = self.get_open_batch(slot.number);
+        let key_number = self.keys.find_slot_key(slot.number).expect("the slot has a key").number;
+        let batch =
+            self.batches.entry(id).or_insert_with(|| Batch::new(slot, key_number, position));
+        assert_eq!(batch.get_positions().end, position, "batch {id} is not one range of its log");
+        batch.envelope_count += 1;
+        if batch.envelope_count >= batch.slot.get_batch_capacity() {
+            batch.closing_ms = Some(time_ms);
+        }
+        (id, key_number)
+    }
+
+    pub(in crate::ledger) fn add_hop(
+        &mut self,
+        HopCertificate { hop, attestations }: &HopCertificate,
+    ) {
+        let output =
+            HopOutput { digest: hop.statement.output_digest, attesters: attestations.signers };
+        self.get_batch_mut(hop.statement.hop.batch).add_hop(hop.statement.author, output);
+    }
+
+    /// Returns the slot of the batch, which is finished if this was its last slice.
+    pub(in crate::ledger) fn add_slice(
+        &mut self,
+        network: &Network,
+        time_ms: u64,
+        result: &SliceResult,
+    ) -> MixingSlot {
+        let id = result.get_batch();
+        let batch = self.get_batch_mut(id);
+        batch.appended_slices.insert(result.statement.context.index);
+        let slot = batch.slot;
+        if batch.appended_slices.len() == batch.count_slices() as usize {
+            self.batches.remove(&id);
+            self.last_finished_batch = Some(id);
+        }
+        let expiry_ms = u64::from(slot.expiry_s) * 1000;
+        if expiry_ms < time_ms {
+            let expiry_ms = self.find_late_expiry_ms().unwrap_or(expiry_ms);
+            let end_ms = time_ms + network.get_max_record_lifetime_ms();
+            self.late_append = Some(LateAppend { expiry_ms, end_ms });
+        }
+        slot
+    }
+
+    pub(in crate::ledger) fn add_statement(
+        &mut self,
+        network: &Network,
+        time_ms: u64,
+        signed: &SignedStatement,
+    ) {
+        let roster = &network.get_config().roster;
+        match &signed.statement {
+            Statement::Dkg { step, .. } => {
+                let dkg = self.keys.dkg.as_mut().expect("the DKG is running");
+                dkg.apply_step(signed.server, step, roster.members.len(), time_ms);
+            }
+            Statement::OutputLost(hop) => {
+                let batch = self.get_batch_mut(hop.batch);
+                batch.loss_reporters.insert(signed.server);
+                // With fewer, liars and one honest server with a bad link could restart it forever.
+                if batch.loss_reporters.get_count() >= roster.get_quorum() {
+                    batch.restart();
+                }
+            }
+        }
+    }
+
+    fn check_envelopes(
+        &self,
+        network: &Network,
+        time_ms: u64,
+        submission: &EnvelopeSubmission,
+    ) -> Result<ProofContext, VerifyError> {
+        let envelopes = &submission.envelopes;
+        require_range(Field::EnvelopeCount, envelopes.len(), 1..=MAX_SUBMISSION_ENVELOPE_COUNT)?;
+        require_distinct(Field::EnvelopePoint, envelopes.iter().map(|it| it.compute_key()))?;
+        let open_slots = network.get_open_slots(time_ms);
+        let (mut slot_keys, mut has_batch_indexes) = (Vec::new(), true);
+        for envelope in envelopes {
+            let slot = envelope.slot;
+            MixingError::check_open(slot, &open_slots)?;
+            let key = self.keys.find_slot_key(slot).ok_or(MixingError::NoKey { slot })?;
+            slot_keys.push(SlotKey {
+                slot: network.get_mixing_slot(slot)?,
+                key_number: key.number,
+                key: key.encryption_key,
+            });
+            has_batch_indexes &=
+                self.get_open_batch(slot).index < u16::MAX - MAX_SUBMISSION_ENVELOPE_COUNT as u16;
+        }
+        let number = submission.beacon_number;
+        let beacon = self.beacons.iter().find(|beacon| beacon.number == number);
+        let beacon = *beacon.ok_or(MixingError::UnknownBeacon { number })?;
+        let parameters = &network.get_config().parameters;
+        let max_envelope_count = u64::from(parameters.pass_limit_per_s)
+            * u64::from(parameters.slot_s.max(MIN_BACKLOG_S));
+        let envelope_count: u64 =
+            self.batches.values().map(|it| u64::from(it.envelope_count)).sum();
+        let batch_count = self.batches.len();
+        require(
+            has_batch_indexes
+                && envelope_count + envelopes.len() as u64 <= max_envelope_count
+                && batch_count + envelopes.len() <= MAX_BATCH_COUNT,
+            MixingError::BacklogFull { envelope_count, batch_count },
+        )?;
+        Ok(ProofContext::Envelopes { beacon, slot_keys })
+    }
+
+    fn check_hop(
+        &self,
+        network: &Network,
+        certificate: &HopCertificate,
+    ) -> Result<ProofContext, VerifyError> {
+        let statement = &certificate.hop.statement;
+        let batch = self.find_batch_at(&statement.hop)?;
+        // The honest attester of a first hop has computed its input from the committed envelopes.
+        let is_next = !batch.is_shuffled(network)
+            && statement.key_number == batch.key_number
+            && batch.output.is_none_or(|output| output.digest == statement.input_digest);
+        require(is_next, MixingError::WrongStep { batch: statement.hop.batch })?;
+        let index = statement.author;
+        require(!batch.authors.contains(&index), MixingError::RepeatedServer { index })?;
+        Ok(ProofContext::Roster)
+    }
+
+    fn check_slice(
+        &self,
+        network: &Network,
+        time_ms: u64,
+        result: &SliceResult,
+    ) -> Result<ProofContext, VerifyError> {
+        let (id, context) = (result.get_batch(), &result.statement.context);
+        let wrong_step = MixingError::WrongStep { batch: id };
+        require(self.find_decryptable_batch(network, time_ms) == Some(id), wrong_step)?;
+        let batch = &self.batches[&id];
+        let is_same_output = context.batch == id.create_context(network, batch.key_number)
+            && batch.output.is_some_and(|output| output.digest == context.output_digest);
+        let rows =
+            batch.find_missing_slice(context.index).filter(|_| is_same_output).ok_or(wrong_step)?;
+        require_equal(Field::SliceRecordCount, result.records.len(), rows.len())?;
+        let MixingSlot { mailbox_count, expiry_s, .. } = batch.slot;
+        for (mailbox, record) in &result.records {
+            require(*mailbox < mailbox_count, VerifyError::UnknownMailbox { mailbox_count })?;
+            require_equal(Field::RecordExpiry, record.get_expiry_s(), expiry_s)?;
+        }
+        let key = self.keys.find_key(batch.key_number).expect("a batch keeps its key");
+        Ok(ProofContext::Slice(key.public.clone()))
+    }
+
+    fn check_dkg_step(
+        &self,
+        network: &Network,
+        server: ServerIndex,
+        number: u64,
+        step: &DkgStep,
+    ) -> Result<ProofContext, VerifyError> {
+        let (wrong_step, server_count) =
+            (MixingError::WrongKeyStep { number }, network.get_config().roster.members.len());
+        let dkg = self.keys.dkg.as_ref().filter(|dkg| dkg.number == number).ok_or(wrong_step)?;
+        Ok(match step {
+            DkgStep::Receiver(_) => {
+                require(dkg.takes_receiver(server), wrong_step)?;
+                ProofContext::Roster
+            }
+            DkgStep::Dealing(dealing) => {
+                require(dkg.takes_dealing(server, server_count), wrong_step)?;
+                require_equal(Field::SignerIndex, server, dealing.dealer)?;
+                ProofContext::Dealing(dkg.create_protocol(network)?)
+            }
+            DkgStep::Complaint(complaint) => {
+                let dealing = dkg.dealings.get(&complaint.dealer).ok_or(wrong_step)?;
+                require_equal(Field::SignerIndex, server, complaint.receiver)?;
+                ProofContext::Complaint(dkg.create_protocol(network)?, dealing.clone())
+            }
+            DkgStep::Ready { dealings_digest, key } => {
+                require(
+                    dkg.takes_readiness(server, server_count)
+                        && *dealings_digest == dkg.hash_dealings(),
+                    wrong_step,
+                )?;
+                require_equal(
+                    Field::CommitmentCount,
+                    key.commitments.len(),
+                    get_threshold(server_count),
+                )?;
+                ProofContext::Roster
+            }
+        })
+    }
+
+    fn check_loss_report(
+        &self,
+        index: ServerIndex,
+        hop: &HopId,
+    ) -> Result<ProofContext, VerifyError> {
+        let batch = self.find_batch_at(hop)?;
+        require(batch.output.is_some(), MixingError::WrongStep { batch: hop.batch })?;
+        require(!batch.loss_reporters.contains(index), MixingError::RepeatedServer { index })?;
+        Ok(ProofContext::Roster)
+    }
+
+    /// Returns the closed batch whose next hop is `hop`.
+    fn find_batch_at(&self, hop: &HopId) -> Result<&Batch, MixingError> {
+        (self.batches.get(&hop.batch))
+            .filter(|batch| batch.closing_ms.is_some() && batch.get_next_hop(hop.batch) == *hop)
+            .ok_or(MixingError::WrongStep { batch: hop.batch })
+    }
+
+    fn get_batch_mut(&mut self, id: BatchId) -> &mut Batch {
+        self.batches.get_mut(&id).expect("the rules have found the batch")
+    }
+}

@@ -1,0 +1,143 @@
+//! The large values that this server offers its peers, by digest: in memory while it works on a step,
+//! and on disk for each hop's output that it has attested.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock, Weak},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qcf_mixnet::RowList;
+use qcf_protocol::{Digest, codec::encode, mixing::HopId};
+use qcf_store::{
+    Result,
+    file::{DataFile, Directory},
+};
+
+use crate::{ledger::MixingState, replica::storage::disk::omit_damaged};
+
+/// At 1 Gbit/s, a part delays a vote on its connection by 1 ms.
+pub const BLOB_PART_SIZE: usize = 128 << 10;
+const DIRECTORY_NAME: &str = "mixing";
+/// Followed by the hop and the digest, in Borsh and hexadecimal. The content is the rows.
+const OUTPUT_PREFIX: &str = "output-v1-";
+
+/// The blob is offered until every clone is dropped.
+pub type OfferedBlob = Arc<Bytes>;
+
+pub struct BlobStore {
+    path: PathBuf,
+    directory: OnceLock<Directory>,
+    /// The hop that produced each file.
+    outputs: Mutex<BTreeMap<Digest, HopId>>,
+    offered: Mutex<BTreeMap<Digest, Weak<Bytes>>>,
+}
+
+impl BlobStore {
+    pub fn new(data_directory: &Path) -> Self {
+        let (directory, outputs, offered) = Default::default();
+        Self { path: data_directory.join(DIRECTORY_NAME), directory, outputs, offered }
+    }
+
+    /// Creates the directory if needed, and finds the outputs in it.
+    pub fn open(&self) -> Result<()> {
+        let directory = Directory::open(&self.path, &[OUTPUT_PREFIX])?;
+        let parse_name = |name: &String| {
+            borsh::from_slice(&hex::decode(name.strip_prefix(OUTPUT_PREFIX)?).ok()?).ok()
+        };
+        let outputs: Vec<(HopId, Digest)> =
+            Vec::from_iter(directory.list_names()?.iter().filter_map(parse_name));
+        self.directory.get_or_init(|| directory);
+        self.outputs.lock().extend(outputs.into_iter().map(|(hop, digest)| (digest, hop)));
+        Ok(())
+    }
+
+    pub fn offer_blob(&self, digest: Digest, bytes: Bytes) -> OfferedBlob {
+        let mut offered = self.offered.lock();
+        offered.retain(|_, blob| blob.strong_count() > 0);
+        let blob = offered.get(&digest).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(bytes));
+        offered.insert(digest, Arc::downgrade(&blob));
+        blob
+    }
+
+    /// Returns once `output` is synced.
+    pub fn save_output(&self, hop: HopId, output: &RowList) -> Result<()> {
+        let digest = output.get_digest();
+        // A liar can repeat the output of another hop. The file must last for the later one.
+        let earlier_hop = self.outputs.lock().get(&digest).copied();
+        self.get_directory().replace_files(&[&format_name(&hop, &digest)], output.as_bytes())?;
+        self.outputs.lock().insert(digest, hop);
+        earlier_hop
+            .filter(|earlier| *earlier != hop)
+            .map_or(Ok(()), |earlier| self.remove_files(&[format_name(&earlier, &digest)]))
+    }
+
+    /// Returns `None` if the file is missing or damaged. It is then no longer offered.
+    pub fn load_output(&self, digest: &Digest) -> Result<Option<RowList>> {
+        let Some(name) = self.find_name(digest) else { return Ok(None) };
+        let bytes = omit_damaged(self.get_directory().read_file(&name))?;
+        let output = bytes
+            .and_then(|bytes| RowList::from_bytes(bytes).ok())
+            .filter(|output| output.get_digest() == *digest);
+        if output.is_none() && self.outputs.lock().remove(digest).is_some() {
+            tracing::warn!(name, "a hop's output is damaged; fetching it from a peer");
+            self.get_directory().remove_file(&name)?;
+        }
+        Ok(output)
+    }
+
+    /// Accepts any arguments. The bytes of a file are not verified.
+    pub fn read_part(&self, digest: &Digest, offset: u64) -> Result<Option<Vec<u8>>> {
+        let get_range = |size: u64| {
+            offset.min(size) as usize
+                ..size.min(offset.saturating_add(BLOB_PART_SIZE as u64)) as usize
+        };
+        let offered = self.offered.lock().get(digest).and_then(Weak::upgrade);
+        if let Some(blob) = offered {
+            return Ok(Some(blob[get_range(blob.len() as u64)].to_vec()));
+        }
+        let Some(name) = self.find_name(digest) else { return Ok(None) };
+        let read_part = || {
+            let file = DataFile::open(self.get_directory().get_path(&name))?;
+            let range = get_range(file.get_size()?);
+            let mut part = vec![0; range.len()];
+            file.read(range.start as u64, &mut part).map(|()| Some(part))
+        };
+        omit_damaged(read_part())
+    }
+
+    /// Stops offering the outputs that no step of `mixing` or of a later state reads, and returns the
+    /// names of their files. It keeps the candidates for a hop until one is committed.
+    pub fn take_obsolete_outputs(&self, mixing: &MixingState) -> Vec<String> {
+        let is_obsolete = |digest: &Digest, hop: &mut HopId| match mixing.batches.get(&hop.batch) {
+            Some(batch) => {
+                *hop < batch.get_next_hop(hop.batch)
+                    && batch.output.is_none_or(|output| output.digest != *digest)
+            }
+            None => hop.batch < mixing.get_first_unfinished_batch(),
+        };
+        self.outputs
+            .lock()
+            .extract_if(.., is_obsolete)
+            .map(|(digest, hop)| format_name(&hop, &digest))
+            .collect()
+    }
+
+    pub fn remove_files(&self, names: &[String]) -> Result<()> {
+        names.iter().try_for_each(|name| self.get_directory().remove_file(name))
+    }
+
+    fn find_name(&self, digest: &Digest) -> Option<String> {
+        self.outputs.lock().get(digest).map(|hop| format_name(hop, digest))
+    }
+
+    fn get_directory(&self) -> &Directory {
+        self.directory.get().expect("the mixer opens the directory first")
+    }
+}
+
+fn format_name(hop: &HopId, digest: &Digest) -> String {
+    format!("{OUTPUT_PREFIX}{}", hex::encode(encode(&(hop, digest))))
+}

@@ -1,0 +1,124 @@
+//! What all of the mixer's work shares: the clock, the workers, the peers and the replica.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qcf_consensus::{PeerKey, Runtime};
+use qcf_protocol::mixing::Transaction;
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::sync::watch;
+
+use super::{
+    turns::TimeoutEstimator,
+    workers::{Priority, WorkerQueue},
+};
+use crate::replica::{
+    KeySource, ReplicaHandle,
+    peers::Peers,
+    storage::disk::spawn_blocking_task,
+    time::{RoundTrips, to_ms, to_unix_ms},
+};
+
+/// Longer than the age at which the replica gossips a repeated payload again.
+pub const RESUBMISSION_INTERVAL: RoundTrips = RoundTrips(12.0);
+
+pub struct Environment<E: Runtime> {
+    pub(super) context: E,
+    pub(super) replica: ReplicaHandle,
+    pub(super) peers: Arc<Peers>,
+    pub(super) keys: Arc<dyn KeySource>,
+    /// The members that the replica has heard recently.
+    pub(super) connected_peers: watch::Receiver<Vec<PeerKey>>,
+    pub(super) timeouts: Mutex<TimeoutEstimator>,
+    workers: WorkerQueue,
+}
+
+impl<E: Runtime> Environment<E> {
+    pub fn new(
+        context: E,
+        replica: ReplicaHandle,
+        peers: Arc<Peers>,
+        keys: Arc<dyn KeySource>,
+        connected_peers: watch::Receiver<Vec<PeerKey>>,
+    ) -> Self {
+        let timeouts = Mutex::new(TimeoutEstimator::new(to_ms(replica.get_round_trip())));
+        Self {
+            context,
+            replica,
+            peers,
+            keys,
+            connected_peers,
+            timeouts,
+            workers: WorkerQueue::default(),
+        }
+    }
+
+    pub(super) fn get_now_ms(&self) -> u64 {
+        to_unix_ms(self.context.current())
+    }
+
+    pub(super) fn convert_to_ms(&self, duration: RoundTrips) -> u64 {
+        to_ms(self.replica.get_round_trip().mul_f64(duration.0))
+    }
+
+    pub(super) fn sleep(&self, duration: RoundTrips) -> impl Future<Output = ()> + Send + use<E> {
+        self.context.sleep(self.replica.get_round_trip().mul_f64(duration.0))
+    }
+
+    /// Runs `operation`, which uses the disk or a few milliseconds of CPU time, on a thread that may block.
+    pub(super) fn run_blocking<
+        T: Send + 'static,
+        F: FnOnce() -> anyhow::Result<T> + Send + 'static,
+    >(
+        &self,
+        operation: F,
+    ) -> impl Future<Output = anyhow::Result<T>> + Send + use<E, T, F> {
+        spawn_blocking_task(&self.context, operation)
+    }
+
+    /// Runs `operation` on the threads of low priority, after all that waits with a higher `priority`.
+    /// It has the price `cost` on the meter. Dropping the future cancels it unless it has started.
+    pub(super) async fn compute<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        cost: std::time::Duration,
+        operation: impl FnOnce(&mut StdRng) -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let mut rng = StdRng::from_rng(&mut self.context.child("random"));
+        let permit = self.workers.acquire(priority).await;
+        self.run_blocking(move || permit.run(cost, || operation(&mut rng))).await
+    }
+
+    /// Submits `transaction` once. A block may never take it.
+    pub(super) async fn submit_transaction(
+        &self,
+        transaction: Arc<Transaction>,
+    ) -> anyhow::Result<()> {
+        let replica = self.replica.clone();
+        let submit = move || {
+            if let Err(rejection) = replica.submit_transaction(transaction) {
+                tracing::debug!(%rejection, "a transaction of this server was refused");
+            }
+            Ok(())
+        };
+        self.run_blocking(submit).await
+    }
+
+    /// Submits `transaction` again and again, for as long as the committed state would take it.
+    pub(super) async fn submit_until_obsolete(
+        &self,
+        transaction: Transaction,
+    ) -> anyhow::Result<()> {
+        let transaction = Arc::new(transaction);
+        while let Some(tip) = self.replica.get_tip()
+            && (tip.ledger)
+                .check_transaction(&tip.network, tip.ledger.time_ms, &transaction, |_, _| None)
+                .is_ok()
+        {
+            drop(tip);
+            self.submit_transaction(transaction.clone()).await?;
+            self.sleep(RESUBMISSION_INTERVAL).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,222 @@
+//! The work that a hop's author or a slice's combiner asks of its peers, on both sides.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, stream::FuturesUnordered};
+use qcf_consensus::{PeerKey, Runtime};
+use qcf_crypto::multisig::Signature;
+use qcf_mixnet::CheckShare;
+use qcf_protocol::{
+    Digest, ServerIndex,
+    mixing::{HopId, SignedHop},
+};
+
+use super::{AbortOnDrop, blobs::OfferedBlob, step::Step};
+use crate::replica::{
+    peers::{
+        Peers,
+        messages::{Query, QueryResponse},
+    },
+    time::RoundTrips,
+};
+
+/// A query is repeated after this long, in case it was lost or its peer has restarted.
+const QUERY_TIMEOUT: RoundTrips = RoundTrips(20.0);
+/// A peer refuses until it has committed the step's block, and sees that it is the sender's turn.
+const RETRY_INTERVAL: RoundTrips = RoundTrips(2.0);
+/// More peers are asked this many times within the timeout of a turn.
+const HEDGE_COUNT: u64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum JobRequest {
+    /// The sender is the author, and offers the output and the proof as blobs.
+    AttestHop(SignedHop),
+    CreateShares {
+        hop: HopId,
+        slice_index: u32,
+    },
+    /// The sender is the combiner, and offers the plaintexts as a blob.
+    AttestSlice {
+        hop: HopId,
+        slice_index: u32,
+        plaintexts: BlobReference,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum JobResult {
+    HopAttested(Signature),
+    Shares(BlobReference),
+    SliceAttested(Signature, CheckShare),
+}
+
+/// A Borsh value of a slice's size, by the SHA-256 of its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlobReference {
+    pub digest: Digest,
+    pub size: u32,
+}
+
+pub struct JobQuery {
+    pub peer: PeerKey,
+    pub id: u64,
+    pub request: Box<JobRequest>,
+}
+
+/// One job runs for each key, which bounds what a liar can ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobKey {
+    Hop { author: ServerIndex },
+    Shares { slice_index: u32 },
+    Slice { slice_index: u32, combiner: ServerIndex },
+}
+
+/// The result of a job that has succeeded, with the blob that it refers to.
+pub type JobOutput = (JobResult, Option<OfferedBlob>);
+
+/// The jobs of one step that peers have asked for.
+#[derive(Default)]
+pub struct JobTable(BTreeMap<JobKey, Job>);
+
+struct Job {
+    request: JobRequest,
+    /// The turn in which it started.
+    turn: u64,
+    state: JobState,
+    /// The latest query of each peer that waits for the result.
+    waiters: BTreeMap<PeerKey, u64>,
+}
+
+enum JobState {
+    Running { _task: AbortOnDrop },
+    Finished(Option<JobOutput>),
+}
+
+impl JobRequest {
+    pub fn get_hop(&self) -> HopId {
+        match self {
+            Self::AttestHop(signed) => signed.statement.hop,
+            Self::CreateShares { hop, .. } | Self::AttestSlice { hop, .. } => *hop,
+        }
+    }
+
+    pub fn get_key(&self, sender: ServerIndex) -> JobKey {
+        match *self {
+            Self::AttestHop(_) => JobKey::Hop { author: sender },
+            Self::CreateShares { slice_index, .. } => JobKey::Shares { slice_index },
+            Self::AttestSlice { slice_index, .. } => {
+                JobKey::Slice { slice_index, combiner: sender }
+            }
+        }
+    }
+}
+
+impl JobTable {
+    /// Answers `query` now or once its job ends, and calls `start_job` if that is needed. A job that has
+    /// failed or is for another request is replaced only in a later `turn`.
+    pub fn handle_query(
+        &mut self,
+        peers: &Peers,
+        key: JobKey,
+        query: JobQuery,
+        turn: u64,
+        start_job: impl FnOnce() -> AbortOnDrop,
+    ) {
+        let request = *query.request;
+        let is_replaced = |job: &Job| {
+            job.turn < turn
+                && (job.request != request || matches!(job.state, JobState::Finished(None)))
+        };
+        if self.0.get(&key).is_none_or(is_replaced) {
+            let state = JobState::Running { _task: start_job() };
+            self.0.insert(key, Job { request, turn, state, waiters: BTreeMap::new() });
+        }
+        match self.0.get_mut(&key).filter(|job| job.request == request) {
+            Some(Job { state: JobState::Running { .. }, waiters, .. }) => {
+                _ = waiters.insert(query.peer, query.id)
+            }
+            Some(Job { state: JobState::Finished(output), .. }) => {
+                send_result(peers, query.peer, query.id, output.as_ref())
+            }
+            None => send_result(peers, query.peer, query.id, None),
+        }
+    }
+
+    pub fn finish_job(&mut self, peers: &Peers, key: JobKey, output: Option<JobOutput>) {
+        let job = self.0.get_mut(&key).expect("a job that was replaced is aborted");
+        for (peer, id) in std::mem::take(&mut job.waiters) {
+            send_result(peers, peer, id, output.as_ref());
+        }
+        job.state = JobState::Finished(output);
+    }
+}
+
+impl<E: Runtime> Step<E> {
+    /// Returns the result, which is not verified. It never returns if `server` keeps refusing.
+    pub async fn request_job(&self, server: ServerIndex, request: JobRequest) -> JobResult {
+        let (environment, peer) = (&self.environment, self.get_peer_key(server));
+        let timeout = Duration::from_millis(environment.convert_to_ms(QUERY_TIMEOUT));
+        loop {
+            let (query, pause) =
+                (Query::Mixing(Box::new(request)), environment.sleep(RETRY_INTERVAL));
+            match environment.peers.send_query(&environment.context, peer, query, timeout).await {
+                Some(QueryResponse::Mixing(result)) => return *result,
+                _ => pause.await,
+            }
+        }
+    }
+
+    /// Returns the values of f + 1 of `servers`. It asks that many, one more for each that yields `None`,
+    /// and after each part of a timeout as many more as are missing. `obtain_value` also gets the number
+    /// of times that the server has failed.
+    pub async fn collect_values<T, F: Future<Output = anyhow::Result<Option<T>>>>(
+        &self,
+        servers: Vec<ServerIndex>,
+        obtain_value: impl Fn(ServerIndex, u32) -> F,
+    ) -> anyhow::Result<Vec<(ServerIndex, T)>> {
+        let mut unasked =
+            std::collections::VecDeque::from_iter(servers.into_iter().map(|server| (server, 0)));
+        let (mut values, mut running, mut failed) =
+            (Vec::new(), FuturesUnordered::new(), Vec::new());
+        let create_timer = || {
+            Box::pin(
+                self.environment
+                    .context
+                    .sleep(Duration::from_millis(self.timeout_ms / HEDGE_COUNT)),
+            )
+        };
+        let (mut timer, mut start_count) = (create_timer(), self.threshold);
+        while values.len() < self.threshold {
+            for (server, failure_count) in
+                unasked.drain(..std::mem::take(&mut start_count).min(unasked.len()))
+            {
+                let value = obtain_value(server, failure_count);
+                running.push(async move { (server, failure_count, value.await) });
+            }
+            tokio::select! {
+                biased;
+                Some((server, failure_count, value)) = running.next() => match value? {
+                    Some(value) => values.push((server, value)),
+                    None => {
+                        failed.push((server, failure_count + 1));
+                        start_count = 1;
+                    }
+                },
+                () = &mut timer => {
+                    unasked.extend(failed.drain(..));
+                    (timer, start_count) = (create_timer(), self.threshold - values.len());
+                }
+            }
+        }
+        Ok(values)
+    }
+}
+
+fn send_result(peers: &Peers, peer: PeerKey, id: u64, output: Option<&JobOutput>) {
+    peers.send_response(
+        peer,
+        id,
+        output.map(|(result, _)| QueryResponse::Mixing(Box::new(*result))),
+    );
+}

@@ -1,0 +1,131 @@
+//! The threads that mix. They have a low CPU priority, and do one operation at a time, so that the
+//! oldest batch finishes first and only one operation's memory is in use.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use qcf_crypto::meter;
+use qcf_protocol::mixing::BatchId;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::oneshot;
+
+/// The niceness of the threads. A busy core gives them a tenth of its time.
+const NICENESS: i32 = 10;
+
+/// Lower values run first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    KeyGeneration,
+    /// In a batch, the work that a peer waits for precedes this server's own.
+    Batch {
+        batch: BatchId,
+        is_own: bool,
+    },
+}
+
+#[derive(Default)]
+pub struct WorkerQueue(Arc<Mutex<QueueState>>);
+
+#[derive(Default)]
+struct QueueState {
+    is_busy: bool,
+    /// By priority and order of arrival.
+    waiters: BTreeMap<(Priority, u64), oneshot::Sender<Permit>>,
+    next_sequence: u64,
+}
+
+/// The right to use the threads. Dropping it passes it on.
+pub struct Permit(Option<Arc<Mutex<QueueState>>>);
+
+impl WorkerQueue {
+    pub async fn acquire(&self, priority: Priority) -> Permit {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.0.lock();
+            if !std::mem::replace(&mut state.is_busy, true) {
+                return Permit(Some(self.0.clone()));
+            }
+            state.waiters.retain(|_, waiter| !waiter.is_closed());
+            state.next_sequence += 1;
+            let key = (priority, state.next_sequence);
+            state.waiters.insert(key, sender);
+        }
+        receiver.await.expect("the queue keeps each open waiter")
+    }
+}
+
+impl Permit {
+    /// Blocks until `operation` has run on the pool.
+    pub fn run<T: Send>(
+        self,
+        cost: Duration,
+        operation: impl FnOnce() -> T + Send,
+    ) -> anyhow::Result<T> {
+        let pool = get_pool()?;
+        meter::add(cost);
+        Ok(pool.install(operation))
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let Some(queue) = self.0.take() else { return };
+        loop {
+            let mut state = queue.lock();
+            let Some((_, waiter)) = state.waiters.pop_first() else {
+                state.is_busy = false;
+                return;
+            };
+            drop(state);
+            match waiter.send(Self(Some(queue.clone()))) {
+                Ok(()) => return,
+                Err(mut unused) => unused.0 = None,
+            }
+        }
+    }
+}
+
+fn get_pool() -> anyhow::Result<&'static ThreadPool> {
+    static POOL: OnceLock<ThreadPool> = OnceLock::new();
+    if let Some(pool) = POOL.get() {
+        return Ok(pool);
+    }
+    let pool = ThreadPoolBuilder::new()
+        .thread_name(|_| "qcf-mixing".into())
+        // On Linux this applies to the calling thread alone.
+        .start_handler(|_| _ = rustix::process::setpriority_process(None, NICENESS))
+        .build()
+        .context("cannot start the threads that mix")?;
+    Ok(POOL.get_or_init(|| pool))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn the_oldest_batch_runs_first_and_an_abandoned_waiter_is_skipped() {
+        let queue = WorkerQueue::default();
+        let acquire = |slot| {
+            let priority = Priority::Batch { batch: BatchId { slot, index: 0 }, is_own: false };
+            Box::pin(queue.acquire(priority))
+        };
+        let running = acquire(9).now_or_never().unwrap();
+        let [mut third, mut first, mut second] = [3, 1, 2].map(acquire);
+        assert!(
+            [&mut third, &mut first, &mut second].into_iter().all(|it| it.now_or_never().is_none())
+        );
+        drop((first, running));
+        assert!((&mut third).now_or_never().is_none());
+        drop(second.now_or_never().unwrap());
+        drop(third.now_or_never().unwrap());
+        assert!(acquire(4).now_or_never().is_some());
+    }
+}

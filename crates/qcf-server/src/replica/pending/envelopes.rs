@@ -1,0 +1,123 @@
+//! Answers a sender's requests: the terms of a send, the acceptance of envelopes, and where manifests
+//! are.
+
+use std::sync::Arc;
+
+use qcf_protocol::{
+    LogId, Nonce, PageRequest, Rejection,
+    mixing::{
+        Acceptance, BatchId, ENVELOPE_RECORD_COUNT, EnvelopeProof, EnvelopeSubmission,
+        ManifestPart, ManifestRange, MixingProof, SendTerms, StoredEnvelope, Transaction,
+        get_manifest_log,
+    },
+};
+use tokio::sync::oneshot;
+
+use super::mempool::Outcome;
+use crate::replica::{ReplicaHandle, Tip, consensus::candidate::Candidate, handle::Command};
+
+impl ReplicaHandle {
+    /// Returns the terms under the first checkpoint that holds `nonce`.
+    pub async fn get_send_terms(&self, nonce: Nonce) -> Result<SendTerms, Rejection> {
+        let (tip, nonce_proof) = self.commit_nonce(nonce).await?;
+        let keys = tip.ledger.get_mixing().into_iter().flat_map(|mixing| mixing.list_open_keys());
+        Ok(SendTerms {
+            checkpoint: tip.checkpoint.clone(),
+            nonce_proof,
+            state: prove_mixing(&tip)?,
+            keys: keys.map(|key| key.encryption_key).collect(),
+        })
+    }
+
+    /// Returns the acceptance of `submission` once it is committed, now or earlier.
+    pub async fn submit_envelopes(
+        &self,
+        submission: EnvelopeSubmission,
+    ) -> Result<Acceptance, Rejection> {
+        let outcome =
+            self.submit_transaction(Arc::new(Transaction::Envelopes(submission.clone())))?;
+        let (height, positions) = outcome.await.map_err(|_| Rejection::Overloaded)??;
+        let tip = self.wait_for_tip(|tip| tip.ledger.height >= height).await?;
+        let mut envelopes = Vec::new();
+        for (envelope, position) in submission.envelopes.iter().zip(positions) {
+            let slot =
+                tip.network.get_mixing_slot(envelope.slot).map_err(|_| Rejection::Invalid)?;
+            let (log, end) = (slot.get_envelope_log(), position + ENVELOPE_RECORD_COUNT);
+            let head = tip.ledger.prove_head(log).ok_or(Rejection::Expired)?;
+            // The index has the position of any envelope with the same first point.
+            let length =
+                Some(head.head.length).filter(|&length| end <= length).ok_or(Rejection::Invalid)?;
+            let page = self.read_page(&PageRequest { log, length, start: position, end })?;
+            if !StoredEnvelope::decode(&page.records).is_some_and(|stored| stored.holds(envelope)) {
+                return Err(Rejection::Invalid);
+            }
+            envelopes.push(EnvelopeProof { head, position, page });
+        }
+        Ok(Acceptance { checkpoint: tip.checkpoint.clone(), state: prove_mixing(&tip)?, envelopes })
+    }
+
+    /// Reads one record for each bit of the log's length, twice.
+    pub fn find_manifests(
+        &self,
+        first: BatchId,
+        last: BatchId,
+    ) -> Result<ManifestRange, Rejection> {
+        let tip = self.get_serving_tip()?;
+        let slot = tip.network.get_mixing_slot(first.slot).map_err(|_| Rejection::Invalid)?;
+        let log = get_manifest_log(slot.period);
+        let length = tip.ledger.get_length(log);
+        Ok(ManifestRange {
+            checkpoint: tip.checkpoint.clone(),
+            state: prove_mixing(&tip)?,
+            head: tip.ledger.prove_head(log),
+            start: self.count_manifest_parts(log, length, |batch| batch < first)?,
+            end: self.count_manifest_parts(log, length, |batch| batch <= last)?,
+        })
+    }
+
+    /// Verifies the proofs of `transaction`, and queues it for a block. The receiver gets the positions
+    /// of its envelopes, also if an earlier block holds them.
+    pub(in crate::replica) fn submit_transaction(
+        &self,
+        transaction: Arc<Transaction>,
+    ) -> Result<oneshot::Receiver<Outcome>, Rejection> {
+        let tip = self.get_serving_tip()?;
+        // The event loop has the index, and refuses a candidate that is not verified.
+        let context =
+            tip.ledger
+                .check_transaction(&tip.network, tip.ledger.time_ms, &transaction, |_, _| None);
+        let mut candidate = Box::new(Candidate::new(transaction));
+        if let Ok(context) = context {
+            candidate.attach_context(context);
+            candidate.verify_proof(&tip.network).then_some(()).ok_or(Rejection::Invalid)?;
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(Command::Submit(candidate, reply))?;
+        Ok(receiver)
+    }
+
+    /// Returns the length of the prefix of `log` whose batches satisfy `is_before`.
+    fn count_manifest_parts(
+        &self,
+        log: LogId,
+        length: u64,
+        is_before: impl Fn(BatchId) -> bool,
+    ) -> Result<u64, Rejection> {
+        let (mut start, mut end) = (0, length);
+        while start < end {
+            let middle = start.midpoint(end);
+            let records = self.read_store(|store| {
+                store.read_records(log.period, log.mailbox, middle..middle + 1)
+            })?;
+            match is_before(ManifestPart::decode(&records[0]).batch) {
+                true => start = middle + 1,
+                false => end = middle,
+            }
+        }
+        Ok(start)
+    }
+}
+
+fn prove_mixing(tip: &Tip) -> Result<MixingProof, Rejection> {
+    tip.ledger.mixing_proof.as_deref().cloned().ok_or(Rejection::Unavailable)
+}

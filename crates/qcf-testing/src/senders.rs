@@ -1,0 +1,272 @@
+//! Simulated senders of envelopes, and the check of what becomes of them. Unlike real clients, they take
+//! their randomness from the seed.
+
+use std::collections::BTreeMap;
+
+use futures::{FutureExt, future::BoxFuture};
+use qcf_crypto::{ibe::Ephemeral, work::Work};
+use qcf_protocol::{
+    LogId, Nonce, PageRequest, Record, VerifiedHead,
+    mailbox::split_into_pages,
+    mixing::{
+        Acceptance, BatchId, EnvelopeContent, EnvelopeSubmission, ManifestEntry, ManifestPart,
+        SealingSecret, VerifiedSendTerms, get_manifest_log,
+    },
+    record::compute_record_id,
+};
+use qcf_server::{MixingState, ReplicaHandle};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::cluster::{Cluster, USED_MAILBOX_COUNT};
+
+const REQUEST_TIMEOUT_MS: u64 = 1500;
+/// The least time between two requests of a sender.
+const RETRY_INTERVAL_MS: u64 = 300;
+
+/// One submission. Its sender repeats it until it is accepted, and then does nothing.
+pub struct Send {
+    pub submission: EnvelopeSubmission,
+    /// What each envelope holds.
+    pub records: Vec<(LogId, Record)>,
+    /// The batch of each envelope, once it is accepted.
+    pub batches: Option<Vec<BatchId>>,
+    request: Option<BoxFuture<'static, Option<Acceptance>>>,
+    request_ms: u64,
+}
+
+impl Cluster {
+    /// Waits until the servers have a key, and returns fresh terms.
+    pub async fn get_send_terms(&mut self) -> VerifiedSendTerms {
+        let deadline_ms = self.get_time_ms() + 400_000;
+        loop {
+            assert!(self.get_time_ms() < deadline_ms, "timeout: the servers have a mixing key");
+            let nonce = Nonce(self.rng.random());
+            let terms = self
+                .ask_random_server(async move |replica| replica.get_send_terms(nonce).await.ok())
+                .await;
+            let terms = terms.map(|terms| terms.verify(&self.network, &nonce).unwrap());
+            if let Some(terms) = terms.filter(|terms| !terms.get_view().get_view().keys.is_empty())
+            {
+                return terms;
+            }
+        }
+    }
+
+    /// Returns a submission with one new record for each of `slots`.
+    pub fn create_send(&mut self, terms: &VerifiedSendTerms, slots: &[u64]) -> Send {
+        let create_content = |&slot: &u64| {
+            let slot_key = terms.get_slot_key(&self.network, slot).unwrap();
+            let point = Ephemeral::generate(&mut self.rng).get_point();
+            EnvelopeContent {
+                slot_key,
+                secret: SealingSecret::generate(&mut self.rng),
+                work: Work([0, 1, 2, 3]),
+                mailbox: self.rng.random_range(0..USED_MAILBOX_COUNT),
+                record: Record::create_cover(&point, slot_key.slot.expiry_s, &mut self.rng),
+            }
+        };
+        let contents = slots.iter().map(create_content).collect();
+        self.seal_send(terms, contents)
+    }
+
+    pub fn seal_send(&mut self, terms: &VerifiedSendTerms, contents: Vec<EnvelopeContent>) -> Send {
+        let get_record = |it: &EnvelopeContent| {
+            (LogId { period: it.slot_key.slot.period, mailbox: it.mailbox }, it.record)
+        };
+        let (records, beacon) =
+            (contents.iter().map(get_record).collect(), terms.get_view().get_view().beacon);
+        let submission =
+            EnvelopeSubmission::seal(&self.network, beacon.number, contents, &mut self.rng)
+                .unwrap();
+        Send { submission, records, batches: None, request: None, request_ms: 0 }
+    }
+
+    /// Starts `count` sends in the slot that is open 3 s from now.
+    pub async fn start_sends(&mut self, count: usize) {
+        let terms = self.get_send_terms().await;
+        let slot = self.network.get_open_slots(self.get_time_ms() + 3000).start;
+        for _ in 0..count {
+            let send = self.create_send(&terms, &[slot]);
+            self.sends.push(send);
+        }
+    }
+
+    /// Waits until every send is accepted.
+    pub async fn wait_for_acceptances(&mut self, timeout_ms: u64) {
+        let are_accepted = |cluster: &Self| cluster.sends.iter().all(|send| send.batches.is_some());
+        self.wait_until("every send is accepted", timeout_ms, are_accepted).await;
+    }
+
+    /// Waits until every running honest member has finished the slots of all sends, and checks each
+    /// member's logs and manifests. Returns the simulated time that passed.
+    pub async fn wait_for_deliveries(&mut self, timeout_ms: u64) -> u64 {
+        let slots = self
+            .sends
+            .iter()
+            .flat_map(|send| &send.submission.envelopes)
+            .map(|envelope| envelope.slot);
+        let last_slot = slots.max().expect("a send has started");
+        let is_finished = |replica: &ReplicaHandle| {
+            let tip = replica.get_serving_tip().ok();
+            tip.is_some_and(|tip| {
+                tip.get_ledger()
+                    .get_mixing()
+                    .is_some_and(|it| it.get_first_unfinished_batch().slot > last_slot)
+            })
+        };
+        let are_finished =
+            |cluster: &Self| cluster.list_honest_replicas().into_iter().all(is_finished);
+        let duration_ms =
+            self.wait_until("every batch is finished", timeout_ms, are_finished).await;
+        self.list_honest_replicas().into_iter().for_each(|replica| self.check_deliveries(replica));
+        duration_ms
+    }
+
+    /// Returns the latest state that a running honest member has committed.
+    pub fn get_mixing_state(&self) -> MixingState {
+        let tips = self.list_honest_replicas().into_iter().filter_map(ReplicaHandle::get_tip);
+        let tip = tips.max_by_key(|tip| tip.checkpoint.header.height);
+        tip.and_then(|tip| tip.get_ledger().get_mixing().cloned()).unwrap_or_default()
+    }
+
+    /// Runs the simulation until a random server that serves clients has answered `request`.
+    pub async fn ask_random_server<T>(
+        &mut self,
+        request: impl AsyncFnOnce(ReplicaHandle) -> Option<T>,
+    ) -> Option<T> {
+        let (deadline_ms, replica) =
+            (self.get_time_ms() + REQUEST_TIMEOUT_MS, self.choose_serving_replica());
+        let mut answer = std::pin::pin!(async { request(replica?).await });
+        while self.get_time_ms() < deadline_ms {
+            let answer = answer.as_mut().now_or_never();
+            self.run_for(1).await;
+            if let Some(answer) = answer {
+                return answer;
+            }
+        }
+        None
+    }
+
+    pub(crate) fn run_senders(&mut self) {
+        let (now_ms, mut sends) = (self.get_time_ms(), std::mem::take(&mut self.sends));
+        for send in sends.iter_mut().filter(|send| send.batches.is_none()) {
+            if let Some(acceptance) =
+                send.request.as_mut().and_then(|request| request.now_or_never())
+            {
+                let verify = |acceptance: Acceptance| {
+                    acceptance.verify(&self.network, &send.submission).unwrap()
+                };
+                (send.batches, send.request) =
+                    (acceptance.map(|it| verify(it).get_batches().to_vec()), None);
+            } else if now_ms
+                >= send.request_ms
+                    + if send.request.is_some() { REQUEST_TIMEOUT_MS } else { RETRY_INTERVAL_MS }
+            {
+                let (replica, submission) =
+                    (self.choose_serving_replica(), send.submission.clone());
+                send.request =
+                    Some(async move { replica?.submit_envelopes(submission).await.ok() }.boxed());
+                send.request_ms = now_ms;
+            }
+        }
+        self.sends = sends;
+    }
+
+    fn list_honest_replicas(&self) -> Vec<&ReplicaHandle> {
+        self.list_honest_members()
+            .into_iter()
+            .filter_map(|server| self.get_replica(server))
+            .collect()
+    }
+
+    /// Checks that each accepted record is in its log once, at the position in its batch's manifest, and
+    /// that a block has taken all of a submission or none.
+    fn check_deliveries(&self, replica: &ReplicaHandle) {
+        let (tip, mut logs, mut manifests) =
+            (replica.get_tip().unwrap(), BTreeMap::new(), BTreeMap::new());
+        for send in &self.sends {
+            let mut counts = Vec::new();
+            for (index, (log, record)) in send.records.iter().enumerate() {
+                let read_log = || {
+                    let checkpoint = tip.checkpoint.clone().verify(&self.network).unwrap();
+                    let proof = tip.get_ledger().prove_head(*log).unwrap();
+                    read_records(replica, &proof.verify(&self.network, &checkpoint, *log).unwrap())
+                };
+                let records = logs.entry(*log).or_insert_with(read_log);
+                let positions = Vec::from_iter(
+                    (0..)
+                        .zip(records.iter())
+                        .filter(|(_, it)| *it == record)
+                        .map(|(position, _)| position),
+                );
+                counts.push(positions.len());
+                if let Some(batch) = send.batches.as_ref().map(|batches| batches[index]) {
+                    assert_eq!(
+                        positions.len(),
+                        1,
+                        "the copies of an accepted record of batch {batch}"
+                    );
+                    let entry = ManifestEntry::new(
+                        log.mailbox,
+                        positions[0],
+                        &compute_record_id(*log, &record.hash_leaf()),
+                    );
+                    let manifest = manifests
+                        .entry(batch)
+                        .or_insert_with(|| self.read_manifest(replica, batch, log.period));
+                    assert!(
+                        manifest.contains(&entry),
+                        "the manifest of batch {batch} lacks {entry:?}"
+                    );
+                }
+            }
+            assert!(
+                counts.iter().all(|&count| count <= 1 && count == counts[0]),
+                "a submission has {counts:?} copies"
+            );
+        }
+    }
+
+    fn read_manifest(
+        &self,
+        replica: &ReplicaHandle,
+        batch: BatchId,
+        period: u32,
+    ) -> Vec<ManifestEntry> {
+        let range = replica.find_manifests(batch, batch).unwrap();
+        let view = range.state.verify(range.checkpoint.verify(&self.network).unwrap()).unwrap();
+        let head = view.verify_head(get_manifest_log(period), range.head.unwrap()).unwrap();
+        let parts = Vec::from_iter(read_records(replica, &head).iter().map(ManifestPart::decode));
+        assert!(parts.is_sorted_by_key(|part| part.batch), "batches were appended out of order");
+        let positions = (0..)
+            .zip(&parts)
+            .filter(|(_, part)| part.batch == batch)
+            .map(|(position, _): (u64, _)| position);
+        assert_eq!(Vec::from_iter(positions), Vec::from_iter(range.start..range.end));
+        parts.into_iter().filter(|part| part.batch == batch).flat_map(|part| part.entries).collect()
+    }
+
+    pub(crate) fn choose_serving_replica(&mut self) -> Option<ReplicaHandle> {
+        let replicas =
+            self.list_members().into_iter().filter_map(|server| self.get_replica(server));
+        let replicas: Vec<_> =
+            replicas.filter(|replica| replica.get_serving_tip().is_ok()).cloned().collect();
+        replicas.choose(&mut self.rng).cloned()
+    }
+}
+
+fn read_records(replica: &ReplicaHandle, head: &VerifiedHead) -> Vec<Record> {
+    let read_page = |positions: std::ops::Range<u64>| {
+        let request = PageRequest {
+            log: head.get_log(),
+            length: head.get_length(),
+            start: positions.start,
+            end: positions.end,
+        };
+        head.verify_page(positions, replica.read_page(&request).unwrap())
+            .unwrap()
+            .get_records()
+            .to_vec()
+    };
+    split_into_pages(0..head.get_length()).flat_map(read_page).collect()
+}
