@@ -15,7 +15,7 @@ use qcf_protocol::{
     record::compute_record_id,
 };
 use qcf_server::{MixingState, ReplicaHandle};
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::cluster::{Cluster, USED_MAILBOX_COUNT};
 
@@ -40,33 +40,38 @@ impl Cluster {
         let deadline_ms = self.get_time_ms() + 400_000;
         loop {
             assert!(self.get_time_ms() < deadline_ms, "timeout: the servers have a mixing key");
-            let nonce = Nonce(self.rng.random());
-            let terms = self
-                .ask_random_server(async move |replica| replica.get_send_terms(nonce).await.ok())
-                .await;
-            let terms = terms.map(|terms| terms.verify(&self.network, &nonce).unwrap());
-            if let Some(terms) = terms.filter(|terms| !terms.get_view().get_view().keys.is_empty())
-            {
+            if let Some(terms) = self.request_send_terms().await {
                 return terms;
             }
         }
     }
 
+    /// Asks one server. Returns `None` if it does not answer in time, or there is no key.
+    pub async fn request_send_terms(&mut self) -> Option<VerifiedSendTerms> {
+        let (nonce, replica) = (Nonce(self.rng.random()), self.choose_serving_replica());
+        let terms = self.run_request(async { replica?.get_send_terms(nonce).await.ok() }).await??;
+        let terms = terms.verify(&self.network, &nonce).unwrap();
+        (!terms.get_view().get_view().keys.is_empty()).then_some(terms)
+    }
+
     /// Returns a submission with one new record for each of `slots`.
     pub fn create_send(&mut self, terms: &VerifiedSendTerms, slots: &[u64]) -> Send {
-        let create_content = |&slot: &u64| {
-            let slot_key = terms.get_slot_key(&self.network, slot).unwrap();
-            let point = Ephemeral::generate(&mut self.rng).get_point();
-            EnvelopeContent {
-                slot_key,
-                secret: SealingSecret::generate(&mut self.rng),
-                work: Work([0, 1, 2, 3]),
-                mailbox: self.rng.random_range(0..USED_MAILBOX_COUNT),
-                record: Record::create_cover(&point, slot_key.slot.expiry_s, &mut self.rng),
-            }
-        };
-        let contents = slots.iter().map(create_content).collect();
+        let contents = slots.iter().map(|&slot| self.create_content(terms, slot)).collect();
         self.seal_send(terms, contents)
+    }
+
+    /// Returns two sends whose envelopes have the same randomizer, and so the same work.
+    pub fn create_sends_with_one_point(
+        &mut self,
+        terms: &VerifiedSendTerms,
+        slots: [u64; 2],
+    ) -> [Send; 2] {
+        let seed = self.rng.random();
+        slots.map(|slot| {
+            let secret = SealingSecret::generate(&mut StdRng::from_seed(seed));
+            let content = EnvelopeContent { secret, ..self.create_content(terms, slot) };
+            self.seal_send(terms, vec![content])
+        })
     }
 
     pub fn seal_send(&mut self, terms: &VerifiedSendTerms, contents: Vec<EnvelopeContent>) -> Send {
@@ -84,7 +89,10 @@ impl Cluster {
     /// Starts `count` sends in the slot that is open 3 s from now.
     pub async fn start_sends(&mut self, count: usize) {
         let terms = self.get_send_terms().await;
-        let slot = self.network.get_open_slots(self.get_time_ms() + 3000).start;
+        let slot = self
+            .network
+            .get_open_slots(terms.get_view().get_checkpoint().get_header().time_ms + 3000)
+            .start;
         for _ in 0..count {
             let send = self.create_send(&terms, &[slot]);
             self.sends.push(send);
@@ -129,18 +137,14 @@ impl Cluster {
         tip.and_then(|tip| tip.get_ledger().get_mixing().cloned()).unwrap_or_default()
     }
 
-    /// Runs the simulation until a random server that serves clients has answered `request`.
-    pub async fn ask_random_server<T>(
-        &mut self,
-        request: impl AsyncFnOnce(ReplicaHandle) -> Option<T>,
-    ) -> Option<T> {
-        let (deadline_ms, replica) =
-            (self.get_time_ms() + REQUEST_TIMEOUT_MS, self.choose_serving_replica());
-        let mut answer = std::pin::pin!(async { request(replica?).await });
+    /// Runs the simulation until `request` has its answer, or has timed out.
+    pub async fn run_request<T>(&mut self, request: impl Future<Output = T>) -> Option<T> {
+        let (deadline_ms, mut request) =
+            (self.get_time_ms() + REQUEST_TIMEOUT_MS, std::pin::pin!(request));
         while self.get_time_ms() < deadline_ms {
-            let answer = answer.as_mut().now_or_never();
+            let answer = request.as_mut().now_or_never();
             self.run_for(1).await;
-            if let Some(answer) = answer {
+            if answer.is_some() {
                 return answer;
             }
         }
@@ -170,6 +174,18 @@ impl Cluster {
             }
         }
         self.sends = sends;
+    }
+
+    fn create_content(&mut self, terms: &VerifiedSendTerms, slot: u64) -> EnvelopeContent {
+        let slot_key = terms.get_slot_key(&self.network, slot).unwrap();
+        let point = Ephemeral::generate(&mut self.rng).get_point();
+        EnvelopeContent {
+            slot_key,
+            secret: SealingSecret::generate(&mut self.rng),
+            work: Work([0, 1, 2, 3]),
+            mailbox: self.rng.random_range(0..USED_MAILBOX_COUNT),
+            record: Record::create_cover(&point, slot_key.slot.expiry_s, &mut self.rng),
+        }
     }
 
     fn list_honest_replicas(&self) -> Vec<&ReplicaHandle> {
@@ -227,7 +243,7 @@ impl Cluster {
         }
     }
 
-    fn read_manifest(
+    pub fn read_manifest(
         &self,
         replica: &ReplicaHandle,
         batch: BatchId,

@@ -58,6 +58,7 @@ struct Injector {
     /// The servers that lost data, each with a height from which its earlier votes no longer
     /// matter. At most f servers are in this state.
     damaged: BTreeMap<usize, u64>,
+    has_lost_shares: bool,
 }
 
 #[test]
@@ -86,6 +87,19 @@ fn holds_every_limit_with_byzantine_servers_after_random_faults() {
             wait_for_repairs(cluster).await;
             cluster.run_within_limits(5000).await;
             cluster.check_convergence().await;
+        });
+    });
+}
+
+/// Sends start between the faults, and every accepted one must be delivered once.
+#[test]
+fn delivers_every_accepted_envelope_under_random_faults() {
+    run_seeds(|seed| {
+        let setup = Setup { seed, ..Setup::for_mixing(create_setup(seed).roster_size) };
+        setup.run(async |cluster| {
+            cluster.start_sends(1).await;
+            run_faults(cluster, FAULT_COUNT / 2).await;
+            cluster.wait_for_deliveries(120_000).await;
         });
     });
 }
@@ -169,6 +183,9 @@ async fn inject_faults(cluster: &mut Cluster, fault_count: usize) {
             _ => 2500,
         };
         let duration_ms = cluster.rng.random_range(0..duration_ms);
+        if cluster.setup.has_server_mixing {
+            start_random_sends(cluster).await;
+        }
         cluster.run_for(duration_ms).await;
         let server = *cluster.list_members().choose(&mut cluster.rng).unwrap();
         let (fault, _) = weights.choose_weighted(&mut cluster.rng, |(_, weight)| *weight).unwrap();
@@ -179,6 +196,17 @@ async fn inject_faults(cluster: &mut Cluster, fault_count: usize) {
         );
         cluster.audit_server(server);
         injector.inject_fault(cluster, *fault, server).await;
+    }
+}
+
+async fn start_random_sends(cluster: &mut Cluster) {
+    let Some(terms) = cluster.request_send_terms().await else { return };
+    for _ in 0..2 {
+        let first_slot =
+            terms.get_open_slots(&cluster.network).start + cluster.rng.random_range(0..3);
+        let slots = Vec::from_iter(first_slot..first_slot + cluster.rng.random_range(1..3));
+        let send = cluster.create_send(&terms, &slots);
+        cluster.sends.push(send);
     }
 }
 
@@ -326,6 +354,10 @@ impl Injector {
                 paths.choose(rng).into_iter().for_each(|path| disk.flip_bit(path, offset));
             }
             Fault::RestoreImage if !cluster.attacks.is_empty() => {}
+            // An image may lack the shares of the mixing key, so it counts among the f faults.
+            Fault::RestoreImage
+                if cluster.setup.has_server_mixing
+                    && std::mem::replace(&mut self.has_lost_shares, true) => {}
             Fault::RestoreImage => self.restore_image(cluster, server).await,
             Fault::ChangeParameters | Fault::ReplaceServer if cluster.clients.change.is_some() => {}
             Fault::ChangeParameters => cluster.propose_change(None),

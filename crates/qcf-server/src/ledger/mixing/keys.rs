@@ -19,9 +19,11 @@ const KEY_LIFETIME_MS: u64 = 3600 * 1000;
 /// A DKG that has a quorum waits for the other servers for one slot, within these limits.
 const MIN_GRACE_MS: u64 = 5_000;
 const MAX_GRACE_MS: u64 = 60_000;
-/// A DKG without progress for this long starts again, with fresh receiver keys. That happens if liars
-/// took the places of honest servers that were late, and then withhold their readiness.
-const DKG_TIMEOUT_MS: u64 = 3 * MAX_GRACE_MS;
+/// A DKG without progress for this many such waits starts again, with fresh receiver keys. That happens
+/// if servers restart during it, or if liars take the places of late servers and then do nothing.
+const TIMEOUT_GRACE_COUNT: u64 = 3;
+/// That timeout doubles with each failure in a row, this often at most.
+const MAX_DOUBLING_COUNT: u8 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Keys {
@@ -49,6 +51,7 @@ pub struct Dkg {
     pub number: u64,
     /// When it began, began to take dealings, or last changed its dealings.
     progress_ms: u64,
+    doubling_count: u8,
     /// Fixed once `is_dealing`.
     pub receivers: BTreeMap<ServerIndex, ReceiverKey>,
     pub is_dealing: bool,
@@ -131,8 +134,12 @@ impl Keys {
                     encryption_key,
                 });
                 self.dkg = None;
-            } else if time_ms >= dkg.progress_ms + DKG_TIMEOUT_MS {
-                self.dkg = None;
+            } else if time_ms
+                >= dkg.progress_ms + ((TIMEOUT_GRACE_COUNT * grace_ms) << dkg.doubling_count)
+            {
+                let doubling_count = MAX_DOUBLING_COUNT.min(dkg.doubling_count + 1);
+                *dkg = Dkg { doubling_count, ..Dkg::new(self.next_number, time_ms) };
+                self.next_number += 1;
             }
         }
         let latest = self.get_latest_key();
@@ -169,6 +176,7 @@ impl Dkg {
         Self {
             number,
             progress_ms: time_ms,
+            doubling_count: 0,
             receivers: BTreeMap::new(),
             is_dealing: false,
             dealings: BTreeMap::new(),
@@ -250,6 +258,7 @@ impl Dkg {
         let Self {
             number,
             progress_ms,
+            doubling_count,
             receivers,
             is_dealing,
             dealings: _,
@@ -258,8 +267,16 @@ impl Dkg {
             key,
         } = self;
         let digests = (self.hash_dealings(), key.as_ref().map(Hashed::get_digest));
-        let fields =
-            (number, progress_ms, receivers, is_dealing, excluded_dealers, readiness, digests);
+        let fields = (
+            number,
+            progress_ms,
+            doubling_count,
+            receivers,
+            is_dealing,
+            excluded_dealers,
+            readiness,
+            digests,
+        );
         hash_labeled("qcf-v3-dkg", &fields)
     }
 }
