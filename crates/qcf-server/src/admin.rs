@@ -15,7 +15,7 @@ use qcf_protocol::version::{RELEASE, WIRE_VERSION};
 use serde::Serialize;
 use tokio::net::TcpListener;
 
-use crate::{ReplicaHandle, Status, Tip, registration::Registrar};
+use crate::{ReplicaHandle, Status, Tip, registration::Registrar, replica::MixingStatus};
 
 #[derive(Serialize)]
 struct AdminStatus {
@@ -42,6 +42,8 @@ struct TipStatus {
     mailbox_count: u32,
     /// The local clock minus the agreed time of the latest checkpoint.
     checkpoint_age_ms: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mixing: Option<MixingStatus>,
 }
 
 /// Serves until the future is dropped.
@@ -78,5 +80,6 @@ fn describe_tip(tip: &Tip) -> TipStatus {
         period,
         mailbox_count: 1 << config.parameters.get_layout(period).mailbox_bits,
         checkpoint_age_ms: local_ms as i64 - agreed_ms as i64,
+        mixing: tip.get_mixing_status(),
     }
 }

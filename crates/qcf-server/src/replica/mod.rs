@@ -40,6 +40,7 @@ use futures::{
 };
 pub use handle::{ReplicaHandle, Tip};
 pub use membership::key_source::{KeySource, LossHeight};
+pub use mixing::MixingStatus;
 pub use peers::admission::{Lane, LaneLimits, MessageKind};
 pub use peers::messages;
 use qcf_ceremony::RosterKeys;

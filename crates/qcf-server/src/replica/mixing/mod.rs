@@ -11,6 +11,7 @@ mod environment;
 mod hop;
 mod jobs;
 mod slice;
+mod status;
 mod step;
 mod turns;
 mod workers;
@@ -36,6 +37,7 @@ pub use self::{
     blobs::{BLOB_PART_SIZE, BlobStore},
     environment::Environment,
     jobs::{JobQuery, JobRequest, JobResult},
+    status::MixingStatus,
 };
 use super::Tip;
 use crate::ledger::MixingState;

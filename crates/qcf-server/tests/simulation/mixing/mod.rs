@@ -46,6 +46,12 @@ fn a_full_batch_closes_before_its_slot_ends_and_is_decrypted_in_slices() {
             .iter()
             .map(|it| (it.envelope_count, it.count_slices(), it.closing_ms.is_some()));
         assert_eq!(Vec::from_iter(summaries), [(1024, 2, true), (6, 1, false)]);
+        let status =
+            cluster.get_replica(0).unwrap().get_tip().unwrap().get_mixing_status().unwrap();
+        assert_eq!(
+            (status.open_batches, status.shuffling_batches, status.key_holders),
+            (1, 1, Some(4))
+        );
         cluster.wait_for_deliveries(60_000).await;
     });
 }
