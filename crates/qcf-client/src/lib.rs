@@ -57,8 +57,8 @@ pub use self::{
         Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
     },
     send::{
-        AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftStatus,
-        EncodedEnvelope, Note, OutboxEntry, PendingReceipt, PrivacyWarning, Recipient,
+        AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftConflict,
+        DraftStatus, EncodedEnvelope, Note, OutboxEntry, PendingReceipt, PrivacyWarning, Recipient,
         RecordBuilder, SearchResult, SendOptions, SendProgress, SendReport, SendStatus,
         UnfinishedSends,
     },

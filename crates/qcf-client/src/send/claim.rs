@@ -10,7 +10,7 @@ use super::{
     Draft, DraftStatus, Recipient, SendOptions, SendReport, attempt::SendAttempt,
     content::CheckedDraft, delivery::Delivery,
 };
-use crate::{Client, Error, InputError};
+use crate::{Client, Error};
 
 /// How long a stopped send still waits to store its draft, which may be the only copy of the note.
 const STOPPED_CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,12 +33,12 @@ impl Client {
         stop: impl Future<Output = ()>,
     ) -> Result<SendReport, Error> {
         let (client, owned_draft) = (self.clone(), draft.clone());
-        let base_draft = options.base_draft.clone();
+        let expected_version = options.expected_version;
         let (status_sender, status) = oneshot::channel();
         let claim = crate::blocking::run_blocking(move || {
             // A read does not wait for a writer that has not begun its commit.
             let _ = status_sender.send(client.profile.get_draft_status(&owned_draft.id));
-            client.claim_unchanged_draft(owned_draft, base_draft)
+            client.claim_unchanged_draft(owned_draft, expected_version)
         });
         let mut stop = pin!(maybe_done(stop));
         let claim_timeout = async {
@@ -70,26 +70,20 @@ impl Client {
         self.claim_unchanged_draft(draft, None)
     }
 
-    /// See [`SendOptions::with_base_draft`].
+    /// See [`SendOptions::with_expected_version`].
     fn claim_unchanged_draft(
         &self,
         draft: Draft,
-        base_draft: Option<Draft>,
+        expected_version: Option<qcf_protocol::Digest>,
     ) -> Result<ClaimedDraft, Error> {
         // One transaction, so that a later deletion of the request which `draft` answers cancels it.
         let (checked_draft, attempt) = self.profile.write(|transaction| {
             transaction.check_proxy(&self.core)?;
-            if let Some(base_draft) = &base_draft
-                && let Some(DraftStatus::Unsent(stored)) =
-                    transaction.get_draft_status(&draft.id)?
-                && ![base_draft, &draft].contains(&&stored)
-            {
-                return Ok(Err(InputError::DraftChanged));
+            if let Some(conflict) = transaction.find_conflict(&draft, expected_version)? {
+                return Ok(Err(conflict.cause));
             }
             match transaction.check_draft(&draft)? {
-                Ok(checked) => Ok(transaction
-                    .start_sending(&self.profile, &draft)?
-                    .map(|attempt| (checked, attempt))),
+                Ok(checked) => Ok(Ok((checked, transaction.start_sending(&self.profile, &draft)?))),
                 Err(error) => Ok(Err(error)),
             }
         })??;

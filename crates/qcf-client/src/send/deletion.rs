@@ -65,10 +65,27 @@ impl Profile {
 
     /// Like [`Self::delete`], but succeeds if the draft does not exist.
     pub fn delete_draft(&self, draft_id: &Digest) -> Result<Deletion, Error> {
-        match self.delete(draft_id) {
-            Err(Error::Input(InputError::UnknownId)) => Ok(Deletion::default()),
-            result => result,
-        }
+        self.delete_draft_version(draft_id, None)
+    }
+
+    /// Like [`Self::delete_draft`], but fails with [`InputError::DraftChanged`] if the draft's text is not
+    /// that of `expected_version`. `None` expects any version.
+    pub fn delete_draft_version(
+        &self,
+        draft_id: &Digest,
+        expected_version: Option<Digest>,
+    ) -> Result<Deletion, Error> {
+        let deletion = self.write(|transaction| match transaction.get_draft_status(draft_id)? {
+            None | Some(DraftStatus::Deleted) => Ok(Ok(Deletion::default())),
+            Some(status @ DraftStatus::Sent { .. }) => Ok(Err(status.into_send_error())),
+            Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => {
+                if expected_version.is_some_and(|it| it != draft.get_version()) {
+                    return Ok(Err(InputError::DraftChanged));
+                }
+                transaction.delete_with_dependents(&[*draft_id].into()).map(Ok)
+            }
+        });
+        Ok(deletion??)
     }
 }
 

@@ -151,21 +151,9 @@ impl Entry for LatestRecord {
 
 impl Profile {
     /// Stores `draft` in place of any unsent one with its id. In any other status, changes nothing.
+    /// An editor that may not be the only one calls [`Self::save_edit`].
     pub fn save_draft(&self, draft: &Draft) -> Result<DraftStatus, ProfileError> {
-        self.save_draft_if(draft, |_| true)
-    }
-
-    /// Like [`Self::save_draft`], but keeps and returns an unsent draft that fails `is_replaceable`.
-    /// An editor thereby does not overwrite text that another editor has saved.
-    pub fn save_draft_if(
-        &self,
-        draft: &Draft,
-        is_replaceable: impl FnOnce(&Draft) -> bool,
-    ) -> Result<DraftStatus, ProfileError> {
         self.write(|transaction| match transaction.get_draft_status(&draft.id)? {
-            Some(DraftStatus::Unsent(stored)) if !is_replaceable(&stored) => {
-                Ok(DraftStatus::Unsent(stored))
-            }
             None | Some(DraftStatus::Unsent(_)) => {
                 transaction.put(draft).map(|()| DraftStatus::Unsent(draft.clone()))
             }
@@ -247,27 +235,17 @@ impl Transaction<'_> {
         Ok(draft.map(if is_sending { DraftStatus::Sending } else { DraftStatus::Unsent }))
     }
 
-    /// Stores `draft` as [`DraftStatus::Sending`]. It replaces the unsent drafts with the same
-    /// recipient and note, so that repeating a refused command leaves no copies.
+    /// Stores `draft`, which has no conflict, as [`DraftStatus::Sending`]. It replaces the unsent drafts
+    /// with the same recipient and note, so that repeating a refused command leaves no copies.
     pub(super) fn start_sending(
         &self,
         profile: &Profile,
         draft: &Draft,
-    ) -> StorageResult<Result<SendAttempt, InputError>> {
-        match self.get_draft_status(&draft.id)? {
-            None | Some(DraftStatus::Unsent(_)) => {}
-            Some(status) => return Ok(Err(status.into_send_error())),
-        }
-        for other in self.list::<Draft>()? {
-            let is_copy = other.id != draft.id
-                && (&other.recipient, &other.note) == (&draft.recipient, &draft.note);
-            if is_copy && !self.has_running_attempt(&other.id)? {
-                self.replace_draft_with_tombstone(other.id)?;
-            }
-        }
+    ) -> StorageResult<SendAttempt> {
+        self.delete_unsent_copies(draft)?;
         self.put(draft)?;
         self.put(&StartedSend(draft.id))?;
-        self.start_attempt(profile, draft.id).map(Ok)
+        self.start_attempt(profile, draft.id)
     }
 
     /// Moves `draft` to the outbox entry `record_id`, unless it was deleted or sent meanwhile.
@@ -326,14 +304,13 @@ impl Transaction<'_> {
     /// Returns whether a draft without a record, or one of `sent_drafts` whose record is not saved, has
     /// the recipient and the note of `draft`.
     fn has_unsaved_copy(&self, draft: &Draft, sent_drafts: &[SentDraft]) -> StorageResult<bool> {
-        let is_copy = |it: &Draft| (&it.recipient, &it.note) == (&draft.recipient, &draft.note);
-        for sent in sent_drafts.iter().filter(|sent| is_copy(&sent.draft)) {
+        for sent in sent_drafts.iter().filter(|sent| sent.draft.has_same_text(draft)) {
             let entry = self.get::<OutboxEntry>(&sent.record_id)?;
             if entry.is_some_and(|it| !matches!(it.status, SendStatus::Saved(_))) {
                 return Ok(true);
             }
         }
-        Ok(self.list::<Draft>()?.iter().any(is_copy))
+        Ok(self.list::<Draft>()?.iter().any(|it| it.has_same_text(draft)))
     }
 
     /// Includes the drafts that have been sent.
@@ -372,10 +349,11 @@ impl Transaction<'_> {
 }
 
 impl DraftStatus {
-    /// Returns why a call cannot send a draft with this status.
+    /// Returns why a call cannot send its own text under an id with this status.
     pub(super) fn into_send_error(self) -> InputError {
         match self {
-            Self::Unsent(_) | Self::Sending(_) => InputError::DraftBeingSent,
+            Self::Unsent(_) => InputError::DraftChanged,
+            Self::Sending(_) => InputError::DraftBeingSent,
             Self::Sent { record_id } => InputError::DraftAlreadySent { record_id },
             Self::Deleted => InputError::DraftDeleted,
         }

@@ -161,7 +161,7 @@ impl Profile {
     pub fn find_unknown_copy(&self, draft: &Draft) -> Result<Option<Digest>, ProfileError> {
         self.read(|transaction| {
             for SentDraft { record_id, draft: sent } in transaction.list()? {
-                if (&sent.recipient, &sent.note) == (&draft.recipient, &draft.note)
+                if sent.has_same_text(draft)
                     && let Some(OutboxEntry { status, .. }) = transaction.get(&record_id)?
                     && !status.is_resolved()
                     // A repeat of a pending draft sends nothing.
@@ -182,7 +182,7 @@ impl Profile {
                 return Ok(false);
             }
             for SentDraft { record_id, draft: sent } in transaction.list()? {
-                if (&sent.recipient, &sent.note) == (&draft.recipient, &draft.note)
+                if sent.has_same_text(draft)
                     && let Some(OutboxEntry { status: SendStatus::Saved(_), .. }) =
                         transaction.get(&record_id)?
                 {
@@ -196,30 +196,30 @@ impl Profile {
     /// If outbox entry `id` is refused, returns a later one with its recipient and note that is not. That
     /// one has a draft of its own if it was sent before a search refused `id`.
     pub fn find_resent_copy(&self, id: &Digest) -> Result<Option<Digest>, ProfileError> {
-        self.read(|transaction| {
-            let is_refused = |id: &Digest| {
-                let entry = transaction.get::<OutboxEntry>(id)?;
-                StorageResult::Ok(entry.is_some_and(|it| it.status == SendStatus::Refused))
-            };
-            if !is_refused(id)? {
-                return Ok(None);
-            }
-            let drafts = transaction.list::<SentDraft>()?.into_iter();
-            let mut later_drafts = drafts.skip_while(|sent| sent.record_id != *id);
-            let Some(SentDraft { draft, .. }) = later_drafts.next() else { return Ok(None) };
-            for SentDraft { record_id, draft: sent } in later_drafts {
-                if (&sent.recipient, &sent.note) == (&draft.recipient, &draft.note)
-                    && !is_refused(&record_id)?
-                {
-                    return Ok(Some(record_id));
-                }
-            }
-            Ok(None)
-        })
+        self.read(|transaction| transaction.find_resent_copy(id))
     }
 }
 
 impl Transaction<'_> {
+    pub(super) fn find_resent_copy(&self, id: &Digest) -> StorageResult<Option<Digest>> {
+        let is_refused = |id: &Digest| {
+            let entry = self.get::<OutboxEntry>(id)?;
+            StorageResult::Ok(entry.is_some_and(|it| it.status == SendStatus::Refused))
+        };
+        if !is_refused(id)? {
+            return Ok(None);
+        }
+        let drafts = self.list::<SentDraft>()?.into_iter();
+        let mut later_drafts = drafts.skip_while(|sent| sent.record_id != *id);
+        let Some(SentDraft { draft, .. }) = later_drafts.next() else { return Ok(None) };
+        for SentDraft { record_id, draft: sent } in later_drafts {
+            if sent.has_same_text(&draft) && !is_refused(&record_id)? {
+                return Ok(Some(record_id));
+            }
+        }
+        Ok(None)
+    }
+
     /// Does nothing if entry `id` has been resolved or deleted meanwhile.
     fn store_outcome_search(&self, id: Digest, cursor: Option<u64>) -> StorageResult<()> {
         match self.get::<OutboxEntry>(&id)? {

@@ -13,6 +13,7 @@ mod content;
 mod deletion;
 mod delivery;
 mod drafts;
+mod editing;
 mod log_search;
 mod outbox;
 mod path;
@@ -33,6 +34,7 @@ pub use self::{
     claim::ClaimedDraft,
     deletion::Deletion,
     drafts::{Draft, DraftStatus, Recipient},
+    editing::DraftConflict,
     log_search::SearchResult,
     outbox::OutboxEntry,
     privacy::PrivacyWarning,

@@ -226,6 +226,7 @@ impl Transaction<'_> {
         self.delete::<OutcomeSearch>(id)?;
         self.delete::<PendingId>(id)?;
         self.delete::<OverdueRequests>(id)?;
+        self.delete_resend(id)?;
         self.delete_sent_draft(id)?;
         Ok(entry)
     }

@@ -4,8 +4,6 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use qcf_protocol::Digest;
 
-use super::Draft;
-
 /// How to send. The default waits for the receipt.
 ///
 /// ```no_run
@@ -20,7 +18,7 @@ use super::Draft;
 #[derive(Clone, Default)]
 pub struct SendOptions {
     pub(super) skips_receipt: bool,
-    pub(super) base_draft: Option<Draft>,
+    pub(super) expected_version: Option<Digest>,
     on_progress: Option<Arc<dyn Fn(SendProgress) + Send + Sync>>,
     on_upload_end: Option<Arc<dyn Fn() + Send + Sync>>,
 }
@@ -45,10 +43,10 @@ impl SendOptions {
         Self { skips_receipt: true, ..self }
     }
 
-    /// Names the version of the draft that the caller has last read or stored. The send then fails with
+    /// Names the [version](super::Draft::get_version) that the caller has last read or stored. The send then fails with
     /// [`InputError::DraftChanged`](crate::InputError) instead of replacing another editor's text.
-    pub fn with_base_draft(self, base_draft: Draft) -> Self {
-        Self { base_draft: Some(base_draft), ..self }
+    pub fn with_expected_version(self, expected_version: Digest) -> Self {
+        Self { expected_version: Some(expected_version), ..self }
     }
 
     /// Calls `on_progress` on the task that runs the send. It must return at once.

@@ -5,10 +5,9 @@ use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_client::{
-    Address, Client, Deletion, Digest, Draft, DraftStatus, Error, InputError, Outcome, Recipient,
-    SendOptions, SendProgress, explanation::describe_outcome,
+    Address, Client, Digest, Draft, DraftConflict, DraftStatus, Error, InputError, Outcome,
+    Recipient, SendOptions, SendProgress, explanation::describe_outcome,
 };
-use qcf_crypto::hash::hash_labeled;
 
 use super::{App, form::TRUNCATION_WARNING, layout::PageError};
 use crate::describe_send::describe_doubts;
@@ -41,47 +40,33 @@ pub enum Feedback {
 
 pub struct Post {
     pub draft: Draft,
-    /// The [`compute_version`] of the text from which the form's edits started.
-    pub base_version: Option<Digest>,
+    /// The [`Draft::get_version`] of the text from which the form's edits started.
+    pub expected_version: Option<Digest>,
     pub is_truncated: bool,
     pub is_save_only: bool,
     /// The [`Feedback::Doubt`] that the writer has seen and overruled.
     pub confirmed_doubt: String,
 }
 
-enum Storage {
-    Stored,
-    /// The draft is being sent, or has been, with the same text.
-    Repeated,
-    Conflict(Conflict),
-}
-
-/// What another tab or command has done to the draft of a form.
-#[derive(Clone, Copy)]
-enum Conflict {
-    Changed,
-    Sent,
-    SentOrDeleted,
-}
-
-impl Conflict {
-    fn describe(self) -> &'static str {
-        match self {
-            Self::Changed => {
+impl Drafts {
+    /// Returns why the text of a form is now draft `copy_id`, and keeps that for its page.
+    fn report_copy(&self, copy_id: Digest, cause: &InputError) -> &'static str {
+        let text = match cause {
+            InputError::DraftChanged => {
                 "This draft had been changed in another tab, so nothing was sent or overwritten. The text of this form is now a second draft, and Write lists both."
             }
-            Self::Sent => {
-                "This form had been sent before, so nothing was sent now. Look under Sent. To send the text of this form as one more message, press Send."
-            }
-            Self::SentOrDeleted => {
+            InputError::DraftDeleted => {
                 "This form had been sent before or deleted, so nothing was sent now. Its text is a new draft: send it or delete it."
             }
-        }
+            _ => {
+                "This form had been sent before, so nothing was sent now. Look under Sent. To send the text of this form as one more message, press Send."
+            }
+        };
+        self.set_feedback(copy_id, Some(Feedback::Problem(text.to_owned())));
+        text
     }
-}
 
-impl Drafts {
-    fn report_change(&self, draft_id: Digest) {
+    pub fn report_change(&self, draft_id: Digest) {
         let text = "This draft has been changed in another tab, so nothing was sent or deleted. Its newer text is below.";
         self.set_feedback(draft_id, Some(Feedback::Problem(text.to_owned())));
     }
@@ -111,7 +96,7 @@ impl Drafts {
 impl Post {
     /// Returns false if the form holds nothing that its writer has typed since it was stored.
     pub fn is_edited(&self) -> bool {
-        self.base_version != Some(compute_version(&self.draft))
+        self.expected_version != Some(self.draft.get_version())
     }
 }
 
@@ -123,16 +108,28 @@ impl App {
         let is_edited = post.is_edited();
         let feedback = check_post(&self.client, &mut post);
         let id = post.draft.id;
-        match self.store_post(&post).await? {
-            Storage::Stored => {
+        match self.save_edit(&post.draft, post.expected_version).await? {
+            None => {
                 self.drafts.set_feedback(id, feedback.clone());
                 if feedback.is_none() {
                     self.start_send(post.draft).await?;
                 }
             }
-            Storage::Repeated => {}
-            Storage::Conflict(Conflict::Changed) if !is_edited => self.drafts.report_change(id),
-            Storage::Conflict(conflict) => return self.copy_draft(post.draft, conflict).await,
+            Some(DraftConflict { is_repeat: true, .. }) => {}
+            Some(DraftConflict { copy_id: Some(copy_id), cause, .. }) => {
+                self.drafts.report_copy(copy_id, &cause);
+                return Ok(copy_id);
+            }
+            Some(DraftConflict { cause: InputError::DraftChanged, .. }) if !is_edited => {
+                self.drafts.report_change(id);
+            }
+            // The writer has pressed a button for this text, so it needs a form.
+            Some(DraftConflict { cause, .. }) => {
+                let copy = Draft { id: Draft::generate_id(), ..post.draft };
+                self.save_edit(&copy, None).await?;
+                self.drafts.report_copy(copy.id, &cause);
+                return Ok(copy.id);
+            }
         }
         Ok(id)
     }
@@ -143,63 +140,26 @@ impl App {
         &self,
         post: Post,
     ) -> Result<Option<(Digest, Option<&'static str>)>, PageError> {
-        let _post_guard = self.drafts.post_lock.lock().await;
         let id = post.draft.id;
-        Ok(match self.store_post(&post).await? {
-            Storage::Stored => {
-                let feedback = self.drafts.get_feedback(&id);
-                if post.is_edited() && matches!(feedback, Some(Feedback::InvalidInput(_))) {
-                    self.drafts.set_feedback(id, None);
-                }
-                Some((id, None))
-            }
-            Storage::Conflict(conflict) if post.base_version.is_some() && post.is_edited() => {
-                Some((self.copy_draft(post.draft, conflict).await?, Some(conflict.describe())))
-            }
-            Storage::Conflict(_) | Storage::Repeated => None,
-        })
-    }
-
-    /// Returns `None`, and deletes nothing, if the draft's text is no longer that of `shown_version`.
-    pub(super) async fn delete_shown_draft(
-        &self,
-        id: Digest,
-        shown_version: Option<Digest>,
-    ) -> Result<Option<Result<Deletion, Error>>, PageError> {
-        let _post_guard = self.drafts.post_lock.lock().await;
-        if let Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) =
-            self.load_draft_status(id).await?
-            && shown_version.is_some_and(|version| version != compute_version(&draft))
-        {
-            self.drafts.report_change(id);
-            return Ok(None);
+        if let Some(conflict) = self.save_edit(&post.draft, post.expected_version).await? {
+            let report_copy = |id| (id, Some(self.drafts.report_copy(id, &conflict.cause)));
+            return Ok(conflict.copy_id.map(report_copy));
         }
-        self.drafts.set_feedback(id, None);
-        self.use_profile(move |profile| Ok(Some(profile.delete_draft(&id)))).await
+        if post.is_edited()
+            && matches!(self.drafts.get_feedback(&id), Some(Feedback::InvalidInput(_)))
+        {
+            self.drafts.set_feedback(id, None);
+        }
+        Ok(Some((id, None)))
     }
 
-    async fn store_post(&self, post: &Post) -> Result<Storage, PageError> {
-        let (draft, base_version) = (post.draft.clone(), post.base_version);
-        let is_base = move |it: &Draft| base_version.is_none_or(|base| base == compute_version(it));
-        let save = self.use_profile(move |profile| Ok(profile.save_draft_if(&draft, is_base)?));
-        let sent_draft = match save.await? {
-            DraftStatus::Unsent(stored) if stored == post.draft => return Ok(Storage::Stored),
-            DraftStatus::Unsent(_) => return Ok(Storage::Conflict(Conflict::Changed)),
-            DraftStatus::Sending(draft) => Some(draft),
-            DraftStatus::Sent { record_id } => self.load_sent_draft(record_id).await?,
-            DraftStatus::Deleted => None,
-        };
-        Ok(match sent_draft {
-            Some(draft) if draft == post.draft => Storage::Repeated,
-            Some(_) => Storage::Conflict(Conflict::Sent),
-            None => Storage::Conflict(Conflict::SentOrDeleted),
-        })
-    }
-
-    async fn copy_draft(&self, draft: Draft, conflict: Conflict) -> Result<Digest, PageError> {
-        let draft = Draft { id: Draft::generate_id(), ..draft };
-        self.drafts.set_feedback(draft.id, Some(Feedback::Problem(conflict.describe().to_owned())));
-        self.use_profile(move |profile| Ok(profile.save_draft(&draft).map(|_| draft.id)?)).await
+    async fn save_edit(
+        &self,
+        draft: &Draft,
+        expected_version: Option<Digest>,
+    ) -> Result<Option<DraftConflict>, PageError> {
+        let draft = draft.clone();
+        self.use_profile(move |profile| Ok(profile.save_edit(&draft, expected_version)?)).await
     }
 
     pub(super) async fn load_draft_status(
@@ -231,7 +191,8 @@ impl App {
     /// Fails with the reason if `draft` stays unsent.
     async fn send_draft(self: &Arc<Self>, draft: &Draft) -> Result<(), Feedback> {
         let (app, id) = (self.clone(), draft.id);
-        let options = SendOptions::default().with_progress(move |progress| {
+        let options = SendOptions::default().with_expected_version(draft.get_version());
+        let options = options.with_progress(move |progress| {
             app.drafts.progress_by_id.lock().insert(id, progress);
         });
         let app = self.clone();
@@ -258,11 +219,6 @@ impl App {
             Err(error) => Err(Feedback::Problem(format!("Nothing was sent: {error}."))),
         }
     }
-}
-
-/// Identifies the text of `draft`.
-pub fn compute_version(draft: &Draft) -> Digest {
-    hash_labeled("qcf-v1-draft-version", &(&draft.recipient, &draft.note))
 }
 
 /// Puts the address into its canonical form, and returns what the writer must see before a send.

@@ -11,6 +11,11 @@ let savedText = encodeText();
 let lastSave = Promise.resolve();
 let autosaveTimer;
 
+// A reload then shows this tab's draft, whatever other tabs have saved.
+const ownUrl = new URL(location);
+ownUrl.searchParams.set("draft", draftId.value);
+history.replaceState(null, "", ownUrl);
+
 function encodeText() {
   const fields = new URLSearchParams(new FormData(form));
   for (const field of [draftId, version]) fields.delete(field.name);

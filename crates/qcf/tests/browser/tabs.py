@@ -146,6 +146,31 @@ def check_select_all_covers_what_was_listed(browser: Browser) -> None:
     run_qcf("delete", kept_id)
 
 
+def check_each_tab_keeps_its_reply(browser: Browser) -> None:
+    tip_id = send_tip("two tabs")
+    run_qcf("fetch")
+    with launch_ui() as url:
+        message_url = f"{url}message?id={tip_id}"
+        pages = {note: open_tab(browser, message_url) for note in ("first", "second")}
+        for note, page in pages.items():
+            with page.expect_response("**/autosave"):
+                page.locator("#note").fill(note)
+        for note, page in pages.items():
+            page.reload()
+            assert page.locator("#note").input_value() == note
+        click(pages["first"], "Send reply")
+        while list_draft_notes() != ["second"]:
+            time.sleep(0.1)
+
+        new_page = open_tab(browser, message_url)
+        assert new_page.locator("#note").input_value() == ""
+        assert list_shown_notes(new_page) == ["second"]
+        pages["second"].reload()
+        assert pages["second"].locator("#note").input_value() == "second"
+        expect(pages["second"].get_by_text("already replied")).to_be_visible()
+    run_qcf("delete", tip_id)
+
+
 def check_paging_skips_nothing(browser: Browser) -> None:
     with ThreadPoolExecutor(8) as executor:
         notes = [f"tip {number:02}" for number in range(56)]

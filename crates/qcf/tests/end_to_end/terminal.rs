@@ -459,9 +459,8 @@ fn resend_that_asks_does_not_repeat_what_another_has_sent_meanwhile() {
     terminal.expect_exit(2);
 }
 
-/// The open part of journal/bug-reclient-2.md.
+/// journal/bug-reclient-2.md
 #[test]
-#[should_panic(expected = "the note was sent again")]
 fn resend_that_asks_does_not_repeat_what_another_has_sent_and_deleted_meanwhile() {
     let denying = DenyingCluster::launch();
     let source = denying.cluster.create_client("source");

@@ -644,6 +644,7 @@ fn inbox_actions_cover_only_what_was_shown_in_chromium() {
         "paging_skips_nothing",
         "forms_follow_the_opened_message",
         "deleted_reply_leaves_its_follow_up",
+        "each_tab_keeps_its_reply",
     ];
     run_tab_checks(&reporter, &names);
 }

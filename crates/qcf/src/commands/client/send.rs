@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{
-    Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, InputError, Outcome, Profile,
-    ProfileError, Recipient, SendOptions, SendProgress, SendReport, SendStatus,
+    Address, BackupStatus, Client, Digest, Draft, DraftConflict, DraftStatus, InputError, Outcome,
+    Profile, ProfileError, Recipient, SendOptions, SendProgress, SendReport, SendStatus,
     core::UnknownCause,
     explanation::{NO_RECEIPT_TEXT, describe_outcome, describe_pending, describe_refusal},
 };
@@ -104,69 +104,44 @@ enum Mode {
 /// The text of a command, which another editor may change in the profile while the command waits.
 struct DraftEdit {
     draft: Draft,
-    /// The version of `draft` that the command has last read or stored. It overwrites no other.
-    base: Option<Draft>,
-    /// Whether the profile has had the text under another id. Its removal is then an editor's choice.
-    is_copied: bool,
-    /// The outbox entry with an unknown outcome that the command sends again, under a new draft id.
-    resent_id: Option<Digest>,
-    /// With `resent_id`, the outbox entries from before the command's first question.
-    known_ids: Vec<Digest>,
+    /// The version that the command has last read or stored.
+    expected_version: Digest,
+    /// Whether an outbox entry holds the note, so that the command need not store it.
+    is_resend: bool,
 }
 
 impl From<Draft> for DraftEdit {
     fn from(draft: Draft) -> Self {
-        Self { draft, base: None, is_copied: false, resent_id: None, known_ids: Vec::new() }
+        Self { expected_version: draft.get_version(), draft, is_resend: false }
     }
 }
 
 impl DraftEdit {
-    /// Keeps the text. A draft that has no status takes the id of a stored copy, as after a repeated
+    /// Stores a draft that has a note. A new one takes the id of a stored copy, as after a repeated
     /// command, so that a deletion, edit or send of that copy stops this command.
-    fn store_in(&mut self, profile: &Profile) -> Result<(), ProfileError> {
-        let Some(id) = keep_draft(profile, self)? else { return Ok(()) };
-        if id == self.draft.id || profile.get_draft_status(&self.draft.id)?.is_none() {
-            self.draft.id = id;
-            self.base = Some(self.draft.clone());
-        } else {
-            self.is_copied = true;
+    fn store_in(&mut self, profile: &Profile) -> Result<Option<DraftConflict>, ProfileError> {
+        if !self.is_storable(profile) {
+            return Ok(None);
         }
-        Ok(())
+        let draft = &mut self.draft;
+        if profile.get_draft_status(&draft.id)?.is_none() {
+            draft.id = profile.find_draft_with_text(draft)?.unwrap_or(draft.id);
+        }
+        let conflict = profile.save_edit(draft, Some(self.expected_version))?;
+        if conflict.is_none() {
+            self.expected_version = draft.get_version();
+        }
+        Ok(conflict)
     }
 
-    /// Returns whether the note differs from that of `base`, so that the profile has never had it.
-    fn has_unstored_note(&self) -> bool {
-        self.base.as_ref().is_some_and(|base| base.note != self.draft.note)
+    /// Like [`Self::store_in`], and fails if another editor has made the send impossible.
+    fn store_before_send(&mut self, profile: &Profile) -> Result<(), CommandError> {
+        let conflict = self.store_in(profile).map_err(convert_error)?;
+        conflict.map_or(Ok(()), |conflict| Err(convert_error(conflict.cause)))
     }
 
-    /// Fails if the entry `resent_id` has been deleted or sent again by another command, which the send of
-    /// `draft` would not notice.
-    fn check_resent_entry(&mut self, profile: &Profile) -> Result<(), CommandError> {
-        let Some(id) = self.resent_id else { return Ok(()) };
-        let result = find_draft(profile, &id.to_string())
-            .and_then(|_| self.check_other_resends(profile).map_err(convert_error));
-        self.is_copied |= result.is_err() && !self.has_unstored_note();
-        result
-    }
-
-    /// Reads the drafts first, since a send moves its text from there to the outbox.
-    fn check_other_resends(&self, profile: &Profile) -> Result<(), Error> {
-        let drafts = profile.list_drafts_with_sending_flag()?;
-        if drafts.iter().any(|(it, is_sending)| *is_sending && has_same_text(it, &self.draft)) {
-            return Err(InputError::DraftBeingSent.into());
-        }
-        for entry in profile.list_outbox()? {
-            let record_id = entry.get_id();
-            if !self.known_ids.contains(&record_id)
-                && entry.status != SendStatus::Refused
-                && profile
-                    .get_sent_draft(&record_id)?
-                    .is_some_and(|it| has_same_text(&it, &self.draft))
-            {
-                return Err(InputError::DraftAlreadySent { record_id }.into());
-            }
-        }
-        Ok(())
+    fn is_storable(&self, profile: &Profile) -> bool {
+        !profile.is_temporary() && !self.draft.note.trim().is_empty()
     }
 }
 
@@ -177,20 +152,16 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
     }
     if let Some(prefix) = &arguments.draft {
         return common.run(Mode::StoredDraft, |profile| {
-            let (mut draft, unknown_id) = find_draft(profile, prefix)?;
-            let base = Some(draft.clone());
-            let entries =
-                unknown_id.map(|_| profile.list_outbox()).transpose().map_err(convert_error)?;
-            let known_ids = entries.iter().flatten().map(|entry| entry.get_id()).collect();
-            let copy_id = profile.find_unknown_copy(&draft).map_err(convert_error)?;
-            let offer =
-                unknown_id.or(copy_id).map(|id| describe_resend(&format_search_command(&id)));
-            offer.map_or(Ok(()), |offer| common.confirm_doubts(&offer))?;
-            arguments.change_recipient(&mut draft.recipient)?;
-            if arguments.edit || common.note.is_some() {
-                draft = Draft { id: draft.id, ..common.create_draft(draft.recipient)? };
+            let mut edit = find_draft(profile, prefix)?;
+            if let Some(id) = profile.find_unknown_copy(&edit.draft).map_err(convert_error)? {
+                common.confirm_doubts(&describe_resend(&format_search_command(&id)))?;
             }
-            Ok(DraftEdit { base, resent_id: unknown_id, known_ids, ..draft.into() })
+            arguments.change_recipient(&mut edit.draft.recipient)?;
+            if arguments.edit || common.note.is_some() {
+                edit.draft =
+                    Draft { id: edit.draft.id, ..common.create_draft(edit.draft.recipient)? };
+            }
+            Ok(edit)
         });
     }
     let text =
@@ -209,7 +180,7 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             let draft = create_draft(text).ok().filter(|draft| !draft.note.trim().is_empty());
             let client = draft.as_ref().and_then(|_| common.client.open_client().ok());
             let Some((draft, client)) = draft.zip(client) else { return Err(error) };
-            return Err(keep_draft_after(error, client.get_profile(), &draft.into()));
+            return Err(keep_draft_after(error, client.get_profile(), draft.into()));
         }
     };
     let mode = if arguments.temporary { Mode::Temporary(format) } else { Mode::NewNote };
@@ -223,101 +194,50 @@ pub fn run_reply(arguments: ReplyArguments) -> CommandResult {
     })
 }
 
-/// Returns the draft whose id, or whose outbox entry's id, starts with `prefix`. For an entry that may
-/// have arrived, returns a new draft and the entry's id.
-fn find_draft(profile: &Profile, prefix: &str) -> Result<(Draft, Option<Digest>), CommandError> {
+/// Returns the draft whose id starts with `prefix`, or that sends the note of such an outbox entry again.
+fn find_draft(profile: &Profile, prefix: &str) -> Result<DraftEdit, CommandError> {
     let id = profile.find_id(prefix).map_err(convert_error)?;
-    let get_status = |id| profile.get_draft_status(&id).map_err(convert_error);
-    let get_sent_draft = |id, error: InputError| {
-        profile.get_sent_draft(&id).map_err(convert_error)?.ok_or_else(|| convert_error(error))
-    };
-    let draft = match get_status(id)? {
-        Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => return Ok((draft, None)),
+    let get_sent_draft = |id| profile.get_sent_draft(&id).map_err(convert_error);
+    match profile.get_draft_status(&id).map_err(convert_error)? {
+        Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => return Ok(draft.into()),
         // Its send fails, and an edited note is then kept.
         Some(DraftStatus::Sent { record_id }) => {
-            let draft = get_sent_draft(record_id, InputError::DraftAlreadySent { record_id });
-            return Ok((draft?, None));
+            let error = || convert_error(InputError::DraftAlreadySent { record_id });
+            return get_sent_draft(record_id)?.map(Into::into).ok_or_else(error);
         }
         Some(DraftStatus::Deleted) => return Err(convert_error(InputError::DraftDeleted)),
-        None => get_sent_draft(id, InputError::UnknownId)?,
-    };
-    if let Some(record_id) = profile.find_resent_copy(&id).map_err(convert_error)? {
-        return Err(convert_error(InputError::DraftAlreadySent { record_id }));
+        None => {}
     }
-    let status = profile.get_outbox_entry(&id).map_err(convert_error)?.map(|entry| entry.status);
-    match (status, get_status(draft.id)?) {
-        (Some(SendStatus::Unresolvable), _) => {
-            Ok((Draft::new(draft.recipient, draft.note), Some(id)))
-        }
-        (Some(status), _) if status.get_pending_receipt().is_some() => {
+    let sent_draft = get_sent_draft(id)?.ok_or_else(|| convert_error(InputError::UnknownId))?;
+    match profile.get_outbox_entry(&id).map_err(convert_error)?.map(|entry| entry.status) {
+        Some(SendStatus::Saved(_)) => return Ok(sent_draft.into()),
+        Some(status) if status.get_pending_receipt().is_some() => {
             let (error, command) =
                 (InputError::DraftAlreadySent { record_id: id }, format_search_command(&id));
-            Err(CommandError::bad_input(anyhow!(
+            return Err(CommandError::bad_input(anyhow!(
                 "{error}, and awaits its receipt. If that is late, {command}"
-            )))
+            )));
         }
-        (_, Some(DraftStatus::Unsent(edited))) if edited != draft => {
-            Err(CommandError::bad_input(anyhow!(
-                "nothing was sent: the note of that entry has been edited since, as the draft {}, \
-                 which `qcf outbox` shows",
-                format_short_id(&edited.id)
-            )))
-        }
-        _ => Ok((draft, None)),
+        _ => {}
     }
-}
-
-/// Stores the text of a send that has not started. Returns the id of the draft that holds it, unless
-/// there is no text, or that same text is being sent, was sent, was deleted or was edited elsewhere.
-fn keep_draft(profile: &Profile, edit: &DraftEdit) -> Result<Option<Digest>, ProfileError> {
-    let (draft, base) = (&edit.draft, edit.base.as_ref());
-    if profile.is_temporary() || draft.note.trim().is_empty() {
-        return Ok(None);
+    let draft = profile.begin_resend(&id).map_err(convert_error)?;
+    if draft.get_version() != sent_draft.get_version() {
+        return Err(CommandError::bad_input(anyhow!(
+            "nothing was sent: the note of that entry has been edited since, as the draft {}, \
+             which `qcf outbox` shows",
+            format_short_id(&draft.id)
+        )));
     }
-    if let Some(copy) = find_copy(profile, draft)? {
-        return Ok(Some(copy.id));
-    }
-    if edit.is_copied {
-        return Ok(None);
-    }
-    match profile.save_draft_if(draft, |stored| Some(stored) == base)? {
-        DraftStatus::Unsent(stored) if stored == *draft => Ok(Some(draft.id)),
-        _ if base == Some(draft) => Ok(None),
-        DraftStatus::Deleted if !edit.has_unstored_note() => Ok(None),
-        DraftStatus::Sent { record_id }
-            if profile.get_sent_draft(&record_id)?.is_some_and(|it| has_same_text(&it, draft)) =>
-        {
-            Ok(None)
-        }
-        DraftStatus::Unsent(_)
-        | DraftStatus::Sending(_)
-        | DraftStatus::Sent { .. }
-        | DraftStatus::Deleted => {
-            keep_draft(profile, &Draft::new(draft.recipient.clone(), &draft.note).into())
-        }
-    }
-}
-
-fn find_copy(profile: &Profile, draft: &Draft) -> Result<Option<Draft>, ProfileError> {
-    Ok(profile.list_drafts()?.into_iter().find(|it| has_same_text(it, draft)))
-}
-
-fn has_same_text(left: &Draft, right: &Draft) -> bool {
-    (&left.recipient, &left.note) == (&right.recipient, &right.note)
+    Ok(DraftEdit { is_resend: true, ..draft.into() })
 }
 
 /// Keeps `edit`, whose send has failed with `error`, and adds where it is to that error.
-fn keep_draft_after(error: CommandError, profile: &Profile, edit: &DraftEdit) -> CommandError {
-    use InputError::{DraftAlreadySent, DraftBeingSent, DraftDeleted};
-    let is_claimed = matches!(
-        error.cause.downcast_ref(),
-        Some(Error::Input(DraftAlreadySent { .. } | DraftBeingSent | DraftDeleted))
-    );
-    // There is no text to keep, and after a signal the profile may still wait for another process's lock.
-    if is_claimed && edit.base.as_ref() == Some(&edit.draft) {
-        return error;
-    }
-    let Ok(Some(id)) = keep_draft(profile, edit) else { return error };
+fn keep_draft_after(error: CommandError, profile: &Profile, mut edit: DraftEdit) -> CommandError {
+    let id = match edit.store_in(profile) {
+        Ok(None) if edit.is_storable(profile) => edit.draft.id,
+        Ok(Some(DraftConflict { copy_id: Some(copy_id), .. })) => copy_id,
+        _ => return error,
+    };
     let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(&edit.draft));
     if matches!(profile.is_unanswerable_reply(&edit.draft), Ok(true)) {
         let cause = anyhow!(
@@ -385,9 +305,8 @@ impl CommonArguments {
             return Ok(());
         }
         // The user may answer with Ctrl-C. A new copy of a resent entry would outlast its deletion.
-        let profile = client.get_profile();
-        if edit.resent_id.is_none() || find_copy(profile, draft).map_err(convert_error)?.is_some() {
-            edit.store_in(profile).map_err(convert_error)?;
+        if !edit.is_resend {
+            edit.store_before_send(client.get_profile())?;
         }
         self.confirm_doubts(&texts.join(" "))
     }
@@ -411,18 +330,17 @@ impl CommonArguments {
         client.get_privacy_warning().iter().for_each(print_warning);
         let mut edit = get_draft(client.get_profile())?;
         self.send_draft(&client, &mut edit, mode)
-            .map_err(|error| keep_draft_after(error, client.get_profile(), &edit))
+            .map_err(|error| keep_draft_after(error, client.get_profile(), edit))
     }
 
     fn send_draft(&self, client: &Client, edit: &mut DraftEdit, mode: Mode) -> CommandResult {
         let (is_temporary, known_warning) =
             (client.get_profile().is_temporary(), client.get_privacy_warning());
         // A deletion before this step has not covered the new note, and a later one has.
-        if edit.has_unstored_note() {
-            edit.store_in(client.get_profile()).map_err(convert_error)?;
+        if edit.draft.has_new_note(&edit.expected_version) {
+            edit.store_before_send(client.get_profile())?;
         }
-        let confirmation = self.confirm_draft(client, edit, mode);
-        edit.check_resent_entry(client.get_profile()).and(confirmation)?;
+        self.confirm_draft(client, edit, mode)?;
         let draft = &edit.draft;
         let mut words = None;
         let report = block_on(async {
@@ -434,7 +352,7 @@ impl CommonArguments {
             }
             let (options, termination) =
                 (create_options(!self.no_wait, is_temporary), listen_for_termination()?);
-            let options = options.with_base_draft(edit.base.as_ref().unwrap_or(draft).clone());
+            let options = options.with_expected_version(edit.expected_version);
             client.send_with_options(draft, &options, termination).await.map_err(convert_error)
         })?;
         // The network file may be older than the slot's settings.
@@ -600,24 +518,4 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         "bytes_received": report.traffic.bytes_received,
     });
     Report::new(json, text).with_exit(exit)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn unchanged_draft_that_was_sent_is_not_written_again() {
-        let directory = tempfile::tempdir().unwrap();
-        let profile = Profile::open(directory.path().join("profile"), None).unwrap();
-        let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
-        let draft = Draft::new(recipient.clone(), "sent");
-        let edited = Draft { id: draft.id, ..Draft::new(recipient, "edited") };
-        for (current, expected) in [(draft.clone(), vec![]), (edited.clone(), vec![edited])] {
-            let error = convert_error(InputError::DraftAlreadySent { record_id: draft.id });
-            let edit = DraftEdit { base: Some(draft.clone()), ..current.into() };
-            keep_draft_after(error, &profile, &edit);
-            assert!(profile.list_drafts().unwrap() == expected);
-        }
-    }
 }

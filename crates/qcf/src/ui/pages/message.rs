@@ -1,14 +1,14 @@
 //! One message in its thread: reading, answering and deleting it.
 
 use maud::{Markup, html};
-use qcf_client::{AddressHint, Draft, Message, MessageKind, Recipient, ThreadEntry};
+use qcf_client::{AddressHint, Message, MessageKind, ThreadEntry};
 
 use super::{
     AppState, IdQuery, Query,
     bulk::{DELETED_REPLIES_TEXT, KEPT_FOLLOW_UPS_TEXT},
     inbox_view::InboxView,
     sent::{render_session_key, render_status_badge},
-    write::{render_draft_list, render_feedback, render_form},
+    write::{DraftQuery, render_reply_form},
 };
 use crate::{
     describe::{describe_answer_state, describe_notice},
@@ -22,6 +22,7 @@ pub async fn show_message(
     app: AppState,
     Query(IdQuery { id }): Query<IdQuery>,
     Query(view): Query<InboxView>,
+    Query(draft_query): Query<DraftQuery>,
 ) -> PageResult {
     let read_thread = app.use_profile(move |profile| {
         let message = profile.get_message(&id)?;
@@ -31,23 +32,18 @@ pub async fn show_message(
         }
         let thread_id = message.as_ref().and_then(|message| message.thread_id);
         let thread = thread_id.map(|thread_id| profile.list_thread(&thread_id)).transpose()?;
-        Ok((message, thread, profile.list_drafts_with_sending_flag()?))
+        Ok((message, thread))
     });
-    let (message, thread, drafts) = read_thread.await?;
+    let (message, thread) = read_thread.await?;
     let message = message.ok_or_else(|| PageError::not_found("The inbox has no such message."))?;
     let thread = thread.unwrap_or_else(|| vec![ThreadEntry::Received(message.clone())]);
     // The forms act on the opened message, so they come directly below it.
     let is_opened = |it: &ThreadEntry| matches!(it, ThreadEntry::Received(it) if it.id == id);
     let opened_end = thread.iter().position(is_opened).map_or(thread.len(), |index| index + 1);
     let (earlier_entries, later_entries) = thread.split_at(opened_end);
-    let recipient = Recipient::SenderOf { request_id: id };
-    let reply_form = match drafts.into_iter().rfind(|(draft, _)| draft.recipient == recipient) {
-        _ if matches!(message.kind, MessageKind::Notice { .. }) => html! {},
-        Some((draft, true)) => render_draft_list("Being sent", &[draft]),
-        Some((draft, false)) => {
-            html! { (render_feedback(&app, draft.id).await?) (render_form(&app, &draft, None, Some(&message))) }
-        }
-        None => render_form(&app, &Draft::new(recipient, ""), None, Some(&message)),
+    let reply_form = match message.kind {
+        MessageKind::Notice { .. } => html! {},
+        _ => render_reply_form(&app, &message, draft_query.draft).await?,
     };
     let content = html! {
         .heading {

@@ -10,7 +10,6 @@ use super::{
     write::{redirect_to_draft, render_draft_title},
 };
 use crate::ui::{
-    drafts::compute_version,
     form::PostedForm,
     format::render_note,
     layout::{PageResult, Section, Tone, add_refresh_header, render_badge},
@@ -33,7 +32,7 @@ pub async fn show_progress(app: AppState, Query(IdQuery { id }): Query<IdQuery>)
         article.card {
             (render_note(&draft.note))
             form method="post" action={ "delete-draft?id=" (id) } {
-                input type="hidden" name="version" value=(compute_version(&draft));
+                input type="hidden" name="version" value=(draft.get_version());
                 button.secondary name="is_cancellation" value="true" { "Cancel and delete" }
             }
         }
@@ -58,20 +57,26 @@ pub async fn delete_draft(
     form: PostedForm,
 ) -> PageResult {
     let id = form.get_text("draft_id").parse().unwrap_or(query.id);
-    let location = match app.delete_shown_draft(id, form.get_text("version").parse().ok()).await? {
-        None => return Ok(redirect_to_draft(&id)),
-        Some(Ok(deletion)) if deletion.cancelled_ids.contains(&id) => "cancelled".to_owned(),
+    let version = form.get_text("version").parse().ok();
+    app.drafts.set_feedback(id, None);
+    let location = match app
+        .use_profile(move |it| Ok(it.delete_draft_version(&id, version)))
+        .await?
+    {
+        Err(Error::Input(InputError::DraftChanged)) => {
+            app.drafts.report_change(id);
+            return Ok(redirect_to_draft(&id));
+        }
+        Ok(deletion) if deletion.cancelled_ids.contains(&id) => "cancelled".to_owned(),
         // The send has been refused since its page was shown.
-        Some(Ok(deletion))
-            if deletion.deleted_ids.contains(&id) && form.has_field("is_cancellation") =>
-        {
+        Ok(deletion) if deletion.deleted_ids.contains(&id) && form.has_field("is_cancellation") => {
             "cancelled".to_owned()
         }
-        Some(Ok(_)) => "write".to_owned(),
-        Some(Err(Error::Input(InputError::DraftAlreadySent { record_id }))) => {
+        Ok(_) => "write".to_owned(),
+        Err(Error::Input(InputError::DraftAlreadySent { record_id })) => {
             format!("record?id={record_id}&is_too_late=true")
         }
-        Some(Err(error)) => return Err(error.into()),
+        Err(error) => return Err(error.into()),
     };
     Ok(Redirect::to(&location).into_response())
 }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     describe_send::NAMED_REQUEST_WARNING,
     ui::{
-        drafts::{Feedback, Post, compute_version},
+        drafts::{Feedback, Post},
         form::{PostedForm, TRUNCATION_WARNING},
         format::{render_address, render_line, render_note},
         layout::{
@@ -35,7 +35,7 @@ const PREVIEW_LENGTH: usize = MAX_NOTE_SIZE;
 
 #[derive(Deserialize)]
 pub struct DraftQuery {
-    draft: Option<Digest>,
+    pub draft: Option<Digest>,
 }
 
 pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageResult {
@@ -76,7 +76,7 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
 /// The headers name the draft that has stored the text, and the body says why that is a new one.
 pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
     let post = parse_post(&form);
-    let version = compute_version(&post.draft);
+    let version = post.draft.get_version();
     let Some((id, conflict)) = app.autosave_draft(post).await? else {
         return Ok(StatusCode::CONFLICT.into_response());
     };
@@ -118,9 +118,43 @@ pub fn format_draft_link(draft_id: &Digest) -> String {
     format!("write?draft={draft_id}")
 }
 
+/// Renders the form that answers `message`, and lists its other drafts. The tab's own draft is
+/// `own_id`, which its script adds to the URL. A new tab continues a draft only if that is the single
+/// answer, so it never takes one of several tabs' texts, or one that a sent reply has superseded.
+pub async fn render_reply_form(
+    app: &AppState,
+    message: &Message,
+    own_id: Option<Digest>,
+) -> Result<Markup, PageError> {
+    let recipient = Recipient::SenderOf { request_id: message.id };
+    let read_drafts = app.use_profile(move |profile| {
+        let own_status = own_id.map(|id| profile.get_draft_status(&id)).transpose()?;
+        Ok((own_status.flatten(), profile.list_drafts_with_sending_flag()?))
+    });
+    let (own_status, mut drafts) = read_drafts.await?;
+    drafts.retain(|(draft, _)| draft.recipient == recipient);
+    let sending_drafts = filter_drafts(&drafts, true);
+    let draft = match (own_id, own_status, &drafts[..]) {
+        (_, Some(DraftStatus::Unsent(draft)), _) if draft.recipient == recipient => draft,
+        _ if !sending_drafts.is_empty() => {
+            return Ok(render_draft_list("Being sent", &sending_drafts));
+        }
+        (Some(id), None, _) => Draft { id, ..Draft::new(recipient, "") },
+        (None, _, [(draft, _)]) if !message.is_answered => draft.clone(),
+        _ => Draft::new(recipient, ""),
+    };
+    drafts.retain(|(other, _)| other.id != draft.id);
+    Ok(html! {
+        (render_feedback(app, draft.id).await?)
+        (render_form(app, &draft, None, Some(message)))
+        (render_draft_list("Being sent", &sending_drafts))
+        (render_draft_list("Other drafts that were not sent", &filter_drafts(&drafts, false)))
+    })
+}
+
 /// Renders the form of `draft`. A request can prove the address of `sender`, if its note has at most
 /// that many bytes. A reply is to `answered`.
-pub fn render_form(
+fn render_form(
     app: &AppState,
     draft: &Draft,
     sender: Option<&(Address, usize)>,
@@ -132,9 +166,12 @@ pub fn render_form(
         @if let Some(warning) = app.client.get_privacy_warning() {
             p.banner.caution role="note" { "Warning: " (warning) "." }
         }
+        @if answered.is_some_and(|message| message.is_answered) && !draft.note.is_empty() {
+            p.banner.caution role="note" { "You have already replied to this message. This draft has not been sent, and would be one more reply." }
+        }
         form.card #editor method="post" action="write" autocomplete="off" {
             input type="hidden" name="draft_id" value=(draft.id);
-            input type="hidden" name="version" value=(compute_version(draft));
+            input type="hidden" name="version" value=(draft.get_version());
             @match &draft.recipient {
                 Recipient::Address { address, is_named } => {
                     label for="address" { "To" }
@@ -179,7 +216,7 @@ pub fn redirect_to_draft(draft_id: &Digest) -> Response {
 fn parse_post(form: &PostedForm) -> Post {
     Post {
         draft: parse_draft(form),
-        base_version: form.get_text("version").parse().ok(),
+        expected_version: form.get_text("version").parse().ok(),
         is_truncated: form.is_truncated,
         is_save_only: form.has_field("is_save_only") || form.has_field("next"),
         confirmed_doubt: form.get_text("confirmed_doubt"),
@@ -225,7 +262,7 @@ async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageErro
 }
 
 /// Says why the latest post or send of the draft has sent nothing.
-pub async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, PageError> {
+async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, PageError> {
     let failed_drafts = app.use_profile(|profile| Ok(profile.list_failed_drafts()?)).await?;
     let has_saved_copy = match app.load_draft_status(draft_id).await? {
         Some(DraftStatus::Unsent(draft)) => {
