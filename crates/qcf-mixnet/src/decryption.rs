@@ -189,7 +189,7 @@ impl Slice {
         multiply_public(&weights.rows, self.rows.select_column(0))
     }
 
-    fn derive_share_seed(
+    pub(crate) fn derive_share_seed(
         &self,
         key_set: &DecodedKeySet,
         server: u16,

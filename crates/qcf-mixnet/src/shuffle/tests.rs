@@ -107,10 +107,9 @@ fn errors_in_two_chain_equations_do_not_cancel() {
     let (mut servers, input) = (Servers::new(2, 4, 1), create_input(ROW_COUNT));
     let (key, Shuffle { output, proof, .. }) =
         (servers.get_key(), servers.shuffle_rows(&HOP, &input));
-    let seed = HOP.derive_seed(&key, &input, &output, proof.split_fields().commitments);
-    let chain_seed = hash_with_bytes("qcf-v1-mixing-chain-weights", &seed, proof.as_bytes());
+    let known_weights = proof.decode(&key, &HOP, &input, &output).unwrap().chain_weights;
     // The author knows the weights of its unaltered proof.
-    for weights in [vec![Scalar::ONE; 2], crate::group::derive_weights(&chain_seed, 2)] {
+    for weights in [vec![Scalar::ONE; 2], known_weights] {
         let mut elements = proof.as_bytes().as_chunks().0.to_vec();
         let start = 3 * ROW_COUNT + ANNOUNCEMENT_COUNT + RESPONSE_COUNT;
         for (element, error) in elements[start..].iter_mut().zip([weights[1], -weights[0]]) {

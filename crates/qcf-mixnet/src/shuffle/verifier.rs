@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A proof's points and scalars, with the weights and the challenge of its transcript.
-struct DecodedProof {
+pub(super) struct DecodedProof {
     commitments: Vec<Point>,
     chain: Vec<Point>,
     chain_announcements: Vec<Point>,
@@ -26,7 +26,7 @@ struct DecodedProof {
     weights: Vec<Scalar>,
     challenge: Scalar,
     /// Combine the chain's equations into one. They depend on the whole proof.
-    chain_weights: Vec<Scalar>,
+    pub(super) chain_weights: Vec<Scalar>,
 }
 
 impl ShuffleProof {
@@ -50,7 +50,7 @@ impl ShuffleProof {
         Ok(output)
     }
 
-    fn decode(
+    pub(super) fn decode(
         &self,
         key: &DecodedKey,
         context: &HopContext,

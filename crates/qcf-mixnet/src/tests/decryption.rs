@@ -4,7 +4,8 @@ use qcf_crypto::meter::{self, Operation};
 
 use super::fixture::*;
 use crate::{
-    group::{Point, compute_lagrange_coefficients},
+    decryption::Weights,
+    group::{Point, compute_lagrange_coefficients, decode_point},
     *,
 };
 
@@ -30,6 +31,34 @@ fn list_alterations() -> [Alteration; 5] {
             [(0, 1), (1, -1)].into_iter().for_each(|(key, by)| shift_point(&mut rows[2][key], by))
         },
     ]
+}
+
+/// Adds errors to two rows that cancel under the weights of `seed`.
+fn add_cancelling_errors(rows: &mut [[[u8; 32]; KEY_COUNT]], seed: &qcf_crypto::Digest) {
+    let weights = Weights::derive(seed, 2).rows;
+    for (row, error) in rows.iter_mut().zip([weights[1], -weights[0]]) {
+        row[0] = (decode_point(&row[0]).unwrap() + Point::mul_base(&error)).compress().0;
+    }
+}
+
+#[test]
+fn share_holder_cannot_choose_errors_after_the_weights() {
+    let (mut servers, slice, _) = create_slice();
+    let (mut shares, key_set) = (servers.create_shares(&slice, 1).shares, servers.key_set);
+    let seed = slice.derive_share_seed(&key_set, 1, &shares);
+    add_cancelling_errors(&mut shares, &seed);
+    let secrets = servers.key_shares[1].decode(&key_set).unwrap();
+    let list = slice.prove_shares(&key_set, 1, &*secrets, shares, &mut servers.rng);
+    assert_eq!(slice.verify_shares(&key_set, &list).err(), Some(MixnetError::InvalidProof));
+}
+
+#[test]
+fn combiner_cannot_choose_errors_after_the_weights() {
+    let (mut servers, slice, mut plaintexts) = create_slice();
+    let statement = slice.compute_statement(&servers.key_set, &plaintexts).unwrap();
+    add_cancelling_errors(&mut plaintexts.0, &statement.derive_seed(&servers.key_set));
+    let (statement, shares) = servers.attest_slice(&slice, &plaintexts, &[0, 2, 4]);
+    assert_eq!(statement.verify(&servers.key_set, &shares), Err(MixnetError::WrongPlaintexts));
 }
 
 #[test]
@@ -200,8 +229,7 @@ fn slice_check_records_its_cost() {
 fn repeated_randomness_does_not_repeat_a_nonce() {
     let (servers, slice, plaintexts) = create_slice();
     let statement = slice.compute_statement(&servers.key_set, &plaintexts).unwrap();
-    let weights =
-        crate::decryption::Weights::derive(&statement.derive_seed(&servers.key_set), 0).keys;
+    let weights = Weights::derive(&statement.derive_seed(&servers.key_set), 0).keys;
     let key_shares = &servers.key_shares[0];
     let secret = group::sum_products(&weights, &*key_shares.decode(&servers.key_set).unwrap());
     let other = SliceStatement { mask_sum: statement.ephemeral_sum, ..statement };
