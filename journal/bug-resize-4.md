@@ -1,17 +1,13 @@
-# resize-4: flipped bits in a large `synced-sizes` hid a lost vote (in part open)
+# resize-4: flipped bits in a large `synced-sizes` hid a lost vote
 
 **Found by** a model-run test of the fix for [recheck-5](bug-recheck-5.md).
 
-**How it showed.** After a restart and in an outage, the record exceeded a sector. With the newest vote page zeroed and one bit flipped at offset 512 of the record, the server signed twice in 2 of 2 trials.
+**How it showed.** With the newest vote page zeroed and two bits flipped in a record of over one sector, the server signed twice.
 
-**Cause.** Bits were corrected only in the first sector, and any other wrong checksum of such a record counts as a torn write.
-The record was believed to fit a sector while views are finalized, but the engine prunes nothing for about 16 views after a start.
+**Cause.** One checksum cannot tell that damage from a torn write, and a torn record had to be ignored so that a network can restart after a power loss.
 
-**Fix.** One flipped bit is corrected in the whole first page, which holds about 250 views.
+**Fix.** Nothing depends on that difference any more: a torn copy and a damaged one are both replaced from the other ([vote-journal.md](vote-journal.md)). The import of an earlier journal takes every wrong checksum of the record for damage.
 
-**Cost.** Loading a damaged or torn record computes up to 32,768 checksums, where it computed 4,096.
+**Cost.** A server whose record a power loss tore, and that is upgraded without another start of 0.3.0, is marked as restored. It votes after the next block of the others.
 
-**What remains.** Two or more flipped bits in a record of over one sector, or one after its first page, still count as a torn write. If the same disk also lost a vote, the server can sign twice.
-A checksum for each sector would tell the two apart, and needs a new format.
-
-**Tests.** `flipped_bit_in_the_second_sector_of_the_record_hides_no_loss`, seen to fail without the fix. `two_flipped_bits_in_a_record_of_over_one_sector_hide_no_loss` is expected to fail.
+**Tests.** `faults_of_two_files_lose_no_vote_unnoticed` and `damaged_record_hides_no_lost_write` replace the expected failure `two_flipped_bits_in_a_record_of_over_one_sector_hide_no_loss`.

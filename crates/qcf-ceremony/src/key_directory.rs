@@ -7,6 +7,7 @@
 //! restore                                    exists if the directory was restored from a copy
 //! rosters/<roster version>-<ceremony id>/    one for each ceremony that the server joined
 //! votes/                                     the consensus vote journal
+//! votes.sequence                             the journal's write of the last vote
 //! votes/network-id                           the network of that journal
 //! ```
 
@@ -66,6 +67,17 @@ pub enum RestoreMark {
     Pending,
     /// Every lost vote precedes `first_signable_view` of `epoch`.
     Resolved { epoch: u64, first_signable_view: u64 },
+}
+
+impl RestoreMark {
+    /// Returns whether this mark allows for every lost vote that `other` does.
+    pub fn covers(self, other: Self) -> bool {
+        let get_bound = |mark| match mark {
+            Self::Pending => (u64::MAX, u64::MAX),
+            Self::Resolved { epoch, first_signable_view } => (epoch, first_signable_view),
+        };
+        get_bound(self) >= get_bound(other)
+    }
 }
 
 impl KeyDirectory {

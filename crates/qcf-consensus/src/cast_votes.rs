@@ -1,5 +1,5 @@
 //! The latest votes that this server is known to have cast in one epoch. Every engine of that epoch
-//! shares them, so that nothing that happens to the journal of a running server makes it sign twice.
+//! shares them, and the votes that peers show join those of the journal here.
 
 use std::{
     collections::BTreeMap,

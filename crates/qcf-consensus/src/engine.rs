@@ -36,7 +36,7 @@ use crate::{
     leaders::Penalties,
     router::Router,
     scheme::Scheme,
-    vote_journal::{PAGE_PAYLOAD_SIZE, contains_vote, get_lost_views_partition, get_partition},
+    vote_journal::{PAGE_PAYLOAD_SIZE, count_votes, get_partition},
     votes::{
         EngineVote, VoteSummary, encode_activity_marker, get_attestation, split_epoch,
         summarize_vote, to_finalization,
@@ -45,7 +45,7 @@ use crate::{
 
 const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// The views below its last finalization for which the engine keeps its state.
-pub(crate) const RETAINED_VIEW_COUNT: u64 = 16;
+const RETAINED_VIEW_COUNT: u64 = 16;
 /// Older votes are dropped. After a jump, the engine would allocate state for any view that it
 /// skipped and that a vote names.
 const MAX_VOTE_AGE_VIEWS: u64 = 64;
@@ -123,8 +123,6 @@ pub struct JournalState {
     pub opened_view: u64,
     /// The same for the epoch before. Only a fenced engine without a certificate of its own epoch reads it.
     pub previous_opened_view: Option<u64>,
-    /// The highest view in which damage may have taken a vote, or 0.
-    pub last_lost_view: u64,
     /// Whether [`Engine::has_forgotten`] is final.
     pub is_replayed: bool,
 }
@@ -279,33 +277,18 @@ impl Engine {
             if let Some(predecessor) = predecessor {
                 predecessor.stop().await;
             }
-            let last_view = check_journal_files(&context, &config.partition).await;
+            let last_view = find_voted_view(&context, &config.partition).await;
             if epoch > 0 && config.scheme.is_fenced() && matches!(config.floor, Floor::Genesis(_)) {
-                let partition = get_partition(epoch - 1, true);
-                let voted_view = check_journal_files(&context, &partition).await;
-                let lost_names = context.scan(&get_lost_views_partition(&partition)).await;
-                let view = voted_view.max(parse_views(&lost_names.unwrap_or_default()).pop_last());
+                let view = find_voted_view(&context, &get_partition(epoch - 1, true)).await;
                 let _ = config.scheme.get_cast_votes().previous_opened_view.set(view.unwrap_or(0));
             }
             // The journal of the epoch before stays until this epoch's start is certainly on disk.
             for old_epoch in epoch.saturating_sub(8)..epoch.saturating_sub(1) {
                 for has_signer in [true, false] {
-                    let partition = get_partition(old_epoch, has_signer);
-                    let _ = context.remove(&partition, None).await;
-                    let _ = context.remove(&get_lost_views_partition(&partition), None).await;
+                    let _ = context.remove(&get_partition(old_epoch, has_signer), None).await;
                 }
             }
-            let names = match context.scan(&get_lost_views_partition(&config.partition)).await {
-                Ok(names) => names,
-                Err(Error::PartitionMissing(_)) => Vec::new(),
-                Err(error) => {
-                    return tracing::error!(%error, "cannot list the views with lost votes");
-                }
-            };
-            let lost_views = parse_views(&names);
-            let opened_view = last_view.max(lost_views.last().copied()).unwrap_or(0);
-            let _ = config.scheme.get_cast_votes().opened_view.set(opened_view);
-            config.scheme.set_lost_views(lost_views);
+            let _ = config.scheme.get_cast_votes().opened_view.set(last_view.unwrap_or(0));
             let _ = simplex::Engine::new(context.child("simplex"), config)
                 .start(votes, certificates, resolver)
                 .await;
@@ -442,11 +425,9 @@ impl Engine {
     }
 
     /// Returns whether this server could still contradict its own `vote`: the journal lacks it, and
-    /// its view is neither final nor lost.
+    /// its view is not final.
     pub fn has_forgotten(&self, vote: &VoteSummary) -> bool {
-        !self.has_cast(vote)
-            && vote.view > self.scheme.lock_certificates().get_finalized_view()
-            && !self.scheme.get_lost_views().is_some_and(|views| views.contains(&vote.view))
+        !self.has_cast(vote) && vote.view > self.scheme.lock_certificates().get_finalized_view()
     }
 
     /// Keeps this engine and its successors from contradicting `vote`, which is this server's.
@@ -457,13 +438,9 @@ impl Engine {
         self.scheme.get_cast_votes().insert(vote.view, vote.subject);
     }
 
-    /// Returns `None` until the engine has checked the journal's files.
+    /// Returns `None` until the engine has opened the journal.
     pub fn get_journal_state(&self) -> Option<JournalState> {
-        // A follower's journal has no votes to lose.
-        let last_lost_view =
-            self.scheme.get_lost_views()?.last().filter(|_| self.scheme.me().is_some());
         Some(JournalState {
-            last_lost_view: last_lost_view.copied().unwrap_or(0),
             opened_view: *self.scheme.get_cast_votes().opened_view.get()?,
             previous_opened_view: self.scheme.get_cast_votes().previous_opened_view.get().copied(),
             is_replayed: self.scheme.get_finalize_bound().get_view().is_some(),
@@ -506,10 +483,9 @@ impl Drop for Engine {
     }
 }
 
-/// Opens each file of `partition` once no earlier engine holds it. A server's storage then repairs
-/// it, or records its view as lost. Returns the highest view that has a vote or may have been
-/// pruned. A file alone shows nothing, since a fenced engine stores certificates too.
-async fn check_journal_files(context: &impl Runtime, partition: &str) -> Option<u64> {
+/// Opens each blob of `partition` once no earlier engine holds it. Returns the highest view that has a
+/// vote or may have been pruned. A blob alone shows nothing, since a fenced engine stores certificates too.
+async fn find_voted_view(context: &impl Runtime, partition: &str) -> Option<u64> {
     let views = parse_views(&context.scan(partition).await.unwrap_or_default());
     let mut voted_view = None;
     for &view in views.iter().rev() {
@@ -522,7 +498,7 @@ async fn check_journal_files(context: &impl Runtime, partition: &str) -> Option<
         if voted_view.is_none()
             && let Ok((blob, size)) = opened
             && let Ok(pages) = blob.read_at(0, size as usize, Default::default()).await
-            && contains_vote(pages.coalesce().as_ref())
+            && count_votes(pages.coalesce().as_ref()) > 0
         {
             voted_view = Some(view);
         }

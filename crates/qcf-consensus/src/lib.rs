@@ -19,7 +19,6 @@ pub mod p2p;
 mod peers;
 mod router;
 mod scheme;
-mod synced_sizes;
 mod tuning;
 pub mod vote_journal;
 pub mod votes;

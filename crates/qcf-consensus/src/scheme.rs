@@ -3,10 +3,7 @@
 //! The engine numbers servers by the order of their keys. That number stays inside this crate:
 //! certificates name signers by roster index.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use commonware_consensus::simplex::types::Subject;
 use commonware_cryptography::{
@@ -44,8 +41,6 @@ struct Inner {
     signer: Option<(ServerIndex, SigningKey)>,
     /// The fence: no vote is signed for an earlier view, or at all if this is `None`.
     first_signable_view: Option<u64>,
-    /// The views whose votes a damaged journal may have lost. None is signed in them either.
-    lost_views: OnceLock<BTreeSet<u64>>,
     finalize_bound: FinalizeBound,
     cast_votes: CastVotes,
     certificates: Mutex<CertificateCache>,
@@ -74,7 +69,6 @@ impl Scheme {
             indexes,
             signer,
             first_signable_view,
-            lost_views: OnceLock::new(),
             finalize_bound,
             cast_votes,
             certificates: Mutex::default(),
@@ -88,17 +82,6 @@ impl Scheme {
 
     pub(crate) fn can_sign(&self, view: u64) -> bool {
         self.0.first_signable_view.is_some_and(|first_view| view >= first_view)
-            && !self.get_lost_views().is_some_and(|views| views.contains(&view))
-    }
-
-    pub(crate) fn set_lost_views(&self, views: BTreeSet<u64>) {
-        self.0.finalize_bound.include_view(views.last().copied().unwrap_or(0));
-        let _ = self.0.lost_views.set(views);
-    }
-
-    /// Returns `None` until the engine has checked its journal.
-    pub(crate) fn get_lost_views(&self) -> Option<&BTreeSet<u64>> {
-        self.0.lost_views.get()
     }
 
     pub(crate) fn get_finalize_bound(&self) -> &FinalizeBound {

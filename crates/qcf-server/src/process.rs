@@ -15,7 +15,7 @@ use qcf_ceremony::{KeyDirectory, RestoreMark, load_network};
 use qcf_consensus::{
     PeerSender, ProcessContext, Timeouts,
     p2p::start_network,
-    vote_journal::{self, JournalLock},
+    vote_journal::{JournalLock, LostVotes, VoteJournal},
 };
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::version::{RELEASE, WIRE_VERSION};
@@ -78,12 +78,12 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         .enable_all()
         .build()?;
     let journal_lock = lock_vote_journal(&vote_directory)?;
-    if full_disk_error.is_none() {
-        let mark_restored = || KeySource::save_restore_mark(&keys, RestoreMark::Pending);
-        vote_journal::discard_damaged_record(&vote_directory, mark_restored)?;
-        vote_journal::repair_damage(&vote_directory)?;
-    }
-    let result = ProcessContext::run(&journal_lock, async |context| {
+    // A start on a full disk writes nothing, runs no engine, and only holds the lock.
+    let journal = match full_disk_error {
+        None => Some(VoteJournal::open(journal_lock, |lost| mark_lost_votes(&keys, lost))?),
+        Some(_) => None,
+    };
+    let result = ProcessContext::run(journal, async |context| {
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
         let (peer_sender, inbound) =
             start_network(&context, network.get_id(), &identity, peer_listener);
@@ -139,6 +139,20 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         let cause = check_key_disk(&key_directory).err().unwrap_or(error.into());
         cause.context(format!("I/O error on the vote journal {}", vote_directory.display()))
     })?
+}
+
+/// Sets the restore mark, unless the existing one already covers `lost_votes`.
+fn mark_lost_votes(keys: &KeyDirectory, lost_votes: LostVotes) -> anyhow::Result<()> {
+    let mark = match lost_votes {
+        LostVotes::UpTo { epoch, view } => {
+            RestoreMark::Resolved { epoch, first_signable_view: view.saturating_add(1) }
+        }
+        LostVotes::Any => RestoreMark::Pending,
+    };
+    if !keys.load_restore_mark()?.is_some_and(|existing| existing.covers(mark)) {
+        keys.save_restore_mark(mark)?;
+    }
+    Ok(())
 }
 
 /// A killed process holds the lock until its last write has ended.

@@ -29,6 +29,8 @@ pub struct Clients {
     next_slot: u64,
     /// When each record got its first receipt.
     pub save_times_ms: Vec<u64>,
+    /// For a test of a later violation with more than f faulty servers.
+    pub allows_stale_reads: bool,
 }
 
 enum Reply {
@@ -225,7 +227,8 @@ impl Cluster {
                     }
                 };
                 assert!(
-                    checkpoint.get_header().height >= min_height.unwrap(),
+                    checkpoint.get_header().height >= min_height.unwrap()
+                        || self.clients.allows_stale_reads,
                     "a fresh checkpoint lacks an earlier receipt"
                 );
             }

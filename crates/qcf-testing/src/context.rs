@@ -46,18 +46,18 @@ impl Storage for ServerContext {
         &self,
         partition: &str,
         name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
+        _: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.votes.open_blob(self.machine.clone(), partition, name, versions).await
+        self.votes.open_blob(self.machine.clone(), partition, name).await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.votes.storage.remove(partition, name).await
+        self.votes.content.lock().await.remove_blobs(partition, name)
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         drop(self.votes.stall_lock.read().await);
-        self.votes.storage.scan(partition).await
+        self.votes.content.lock().await.list_names(partition)
     }
 }
 

@@ -7,7 +7,7 @@ use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_mixnet::KeyShares;
 use qcf_protocol::{CompactTransition, Config, Network, Roster, testing::TestServer};
-use qcf_server::replica::{KeySource, LossHeight};
+use qcf_server::replica::KeySource;
 
 #[derive(Clone, Default)]
 pub struct KeyFiles {
@@ -19,7 +19,7 @@ pub struct KeyFiles {
     pub pending: Option<PendingHandover>,
     pub mixing_shares: BTreeMap<u64, KeyShares>,
     pub restore_mark: Option<RestoreMark>,
-    pub loss_height: Option<LossHeight>,
+    pub loss_height: Option<u64>,
 }
 
 /// A server has equal keys in every roster, but each version's copy is erased by itself.
@@ -64,11 +64,11 @@ impl KeySource for SimulatedKeys {
         Ok(self.files.lock().pending.clone().zip(Some(self.identity.clone())))
     }
 
-    fn load_loss_height(&self) -> Option<LossHeight> {
+    fn load_loss_height(&self) -> Option<u64> {
         self.files.lock().loss_height
     }
 
-    fn save_loss_height(&self, height: Option<LossHeight>) -> anyhow::Result<()> {
+    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()> {
         self.files.lock().loss_height = height;
         Ok(())
     }

@@ -1,29 +1,41 @@
-//! The storage of a server's vote journal: in memory, with syncs that take the disk's time.
+//! The storage of a server's vote journal: the real content and order of writes, with both copies in
+//! memory. A write takes the disk's time, and a power loss meanwhile destroys its copy.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
+use bytes::BufMut;
 use commonware_runtime::{
-    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions, mocks,
+    Blob, BlobVersion, DEFAULT_BLOB_VERSION, Error, Handle, IoBufs, IoBufsMut, ReadOptions,
+    WriteOptions,
 };
 use parking_lot::Mutex;
+use qcf_consensus::vote_journal::{BlobHandle, JournalContent, JournalCopy};
 use tokio::sync::RwLock;
 
 use crate::machine::Machine;
 
 /// Clones share their content.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct VoteStorage {
-    pub storage: mocks::Storage,
+    /// Its lock runs the operations in order, as the journal's thread does.
+    pub content: Arc<tokio::sync::Mutex<JournalContent>>,
+    /// What the disk holds. A copy is `None` if it is damaged.
+    pub copies: Arc<Mutex<[Option<JournalCopy>; 2]>>,
     /// No sync and no scan ends while a test holds this for writing.
     pub stall_lock: Arc<RwLock<()>>,
-    partitions: Arc<Mutex<BTreeSet<String>>>,
 }
 
 #[derive(Clone)]
 pub struct VoteBlob {
-    inner: Arc<<mocks::Storage as Storage>::Blob>,
+    handle: Arc<BlobHandle>,
     machine: Arc<Machine>,
-    stall_lock: Arc<RwLock<()>>,
+    storage: VoteStorage,
+}
+
+impl Default for VoteStorage {
+    fn default() -> Self {
+        Self::from_copies([None, None])
+    }
 }
 
 impl VoteStorage {
@@ -32,40 +44,20 @@ impl VoteStorage {
         machine: Arc<Machine>,
         partition: &str,
         name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
     ) -> Result<(VoteBlob, u64, BlobVersion), Error> {
-        self.partitions.lock().insert(partition.to_owned());
-        let (inner, size, version) = self.storage.open_versioned(partition, name, versions).await?;
-        Ok((
-            VoteBlob { inner: Arc::new(inner), machine, stall_lock: self.stall_lock.clone() },
-            size,
-            version,
-        ))
-    }
-
-    pub async fn create_empty_blob(&self, partition: &str, name: &[u8]) {
-        self.partitions.lock().insert(partition.to_owned());
-        self.storage.open(partition, name).await.unwrap().0.sync().await.unwrap();
+        let (handle, size) = self.content.lock().await.open_blob(partition, name)?;
+        let blob = VoteBlob { handle, machine, storage: self.clone() };
+        blob.sync().await.map(|()| (blob, size, DEFAULT_BLOB_VERSION))
     }
 
     /// Returns independent storage with what was synced to this one, as after a power loss.
     pub async fn copy_synced(&self) -> Self {
-        let partitions = self.partitions.lock().clone();
-        let storage = mocks::Storage::new();
-        for partition in &partitions {
-            for name in self.storage.scan(partition).await.unwrap_or_default() {
-                let content = self.storage.raw_blob(partition, &name).unwrap();
-                storage.set_raw_blob(partition, &name, content);
-            }
-        }
-        Self { storage, stall_lock: Arc::default(), partitions: Arc::new(partitions.into()) }
+        Self::from_copies(self.copies.lock().clone())
     }
-}
 
-impl VoteBlob {
-    async fn wait_for_disk(&self) {
-        drop(self.stall_lock.read().await);
-        self.machine.use_disk(self.machine.disk_latency.sync, 1).await;
+    fn from_copies(copies: [Option<JournalCopy>; 2]) -> Self {
+        let content = Arc::new(JournalContent::from_copies(copies.clone()).into());
+        Self { content, copies: Arc::new(copies.into()), stall_lock: Arc::default() }
     }
 }
 
@@ -77,16 +69,15 @@ impl Blob for VoteBlob {
         buffers: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.inner.read_at_buf(offset, size, buffers, options).await
+        let (part, mut buffer) =
+            (self.read_at(offset, size, options).await?, buffers.into().coalesce());
+        buffer.clear();
+        buffer.put(part);
+        Ok(buffer.into())
     }
 
-    async fn read_at(
-        &self,
-        offset: u64,
-        size: usize,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.inner.read_at(offset, size, options).await
+    async fn read_at(&self, offset: u64, size: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        Ok(self.storage.content.lock().await.read_blob(&self.handle, offset, size)?.into())
     }
 
     async fn write_at(
@@ -95,19 +86,25 @@ impl Blob for VoteBlob {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        if options.contains(WriteOptions::SYNC) {
-            self.wait_for_disk().await;
-        }
-        self.inner.write_at(offset, buffers, options).await
+        let bytes = buffers.into().coalesce();
+        self.storage.content.lock().await.write_blob(&self.handle, offset, bytes.as_ref())?;
+        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
     }
 
     async fn resize(&self, size: u64) -> Result<(), Error> {
-        self.inner.resize(size).await
+        self.storage.content.lock().await.resize_blob(&self.handle, size)
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.wait_for_disk().await;
-        self.inner.sync().await
+        let mut content = self.storage.content.lock().await;
+        while let Some((index, copy)) = content.get_pending_write() {
+            self.storage.copies.lock()[index] = None;
+            drop(self.storage.stall_lock.read().await);
+            self.machine.use_disk(self.machine.disk_latency.sync, 1).await;
+            self.storage.copies.lock()[index] = Some(copy);
+            content.finish_write();
+        }
+        Ok(())
     }
 
     async fn start_sync(&self) -> Handle<()> {

@@ -1,6 +1,5 @@
 //! The tokio runtime of a server, on a clock that never steps.
 
-mod journal_files;
 mod runner;
 mod storage;
 

@@ -14,8 +14,8 @@ use commonware_runtime::{
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
-use super::{ProcessContext, journal_files::JournalFiles, storage::JournalQueue};
-use crate::vote_journal::JournalLock;
+use super::{ProcessContext, storage::JournalQueue};
+use crate::vote_journal::VoteJournal;
 
 /// Bounds the threads that peers' page queries can start.
 const MAX_BLOCKING_THREAD_COUNT: usize = 32;
@@ -23,14 +23,17 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 
 impl ProcessContext {
-    /// Runs `body` on a new runtime whose storage is the locked journal. A failure of that storage
-    /// cancels `body`, and is returned.
-    pub fn run<T>(lock: &JournalLock, body: impl AsyncFnOnce(Self) -> T) -> io::Result<T> {
+    /// Runs `body` on a new runtime whose storage is `journal`. A failure of that storage cancels `body`,
+    /// and is returned. Without a journal, no blob can be opened.
+    pub fn run<T>(
+        journal: Option<VoteJournal>,
+        body: impl AsyncFnOnce(Self) -> T,
+    ) -> io::Result<T> {
         let unused_directory = create_unused_directory()?;
         let config = Config::new()
             .with_storage_directory(unused_directory.path())
             .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
-        let (journal, run_jobs) = JournalQueue::new(JournalFiles::new(lock.get_directory()));
+        let (journal, run_jobs) = JournalQueue::new(journal);
         let (result_sender, journal_result) = oneshot::channel();
         let builder = thread::Builder::new().name("qcf-votes".into());
         let thread = builder.spawn(|| _ = result_sender.send(run_jobs()))?;
@@ -43,7 +46,7 @@ impl ProcessContext {
             }
         };
         let result = catch_unwind(AssertUnwindSafe(|| Runner::new(config).start(run_body)));
-        // No operation may outlive the lock.
+        // The thread holds the journal's lock.
         journal.stop_thread();
         thread.join().and(result).unwrap_or_else(|panic| resume_unwind(panic))
     }
@@ -71,13 +74,11 @@ mod tests {
 
     #[test]
     fn a_start_syncs_only_a_file_system_in_memory() {
-        let directory = TempDir::new().unwrap();
-        let lock = JournalLock::try_acquire(directory.path()).unwrap().unwrap();
         let list_open_files = async |_| {
             let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
             Vec::from_iter(descriptors.flat_map(|entry| fs::read_link(entry.path())))
         };
-        let mut paths = ProcessContext::run(&lock, list_open_files).unwrap();
+        let mut paths = ProcessContext::run(None, list_open_files).unwrap();
         paths.retain(|path| path.to_string_lossy().contains(LIBRARY_LOCK_NAME));
         assert!(paths.iter().any(|path| path.starts_with("/dev/shm")), "{paths:?}");
     }

@@ -5,6 +5,7 @@
 //! neither that operation nor a later one completes: no vote is sent that could not be synced.
 
 use std::{
+    io,
     ops::{ControlFlow, RangeInclusive},
     sync::Arc,
 };
@@ -16,33 +17,32 @@ use commonware_runtime::{
 };
 use tokio::sync::{mpsc, oneshot};
 
-use super::{
-    ProcessContext,
-    journal_files::{JournalFile, JournalFiles, OpenedFile},
-};
+use super::ProcessContext;
+use crate::vote_journal::{BlobHandle, VoteJournal};
 
 /// An engine has one operation in flight for each file at most.
 const QUEUE_CAPACITY: usize = 64;
 
 /// It ends the thread by breaking.
-type Job = Box<dyn FnOnce(&mut JournalFiles) -> ControlFlow<Result<(), Error>> + Send>;
+type Job = Box<dyn FnOnce(Option<&mut VoteJournal>) -> ControlFlow<Result<(), Error>> + Send>;
 
 #[derive(Clone)]
 pub(super) struct JournalQueue(mpsc::Sender<Job>);
 
 pub struct JournalBlob {
-    file: Arc<JournalFile>,
+    handle: Arc<BlobHandle>,
     queue: JournalQueue,
-    _lease: Arc<()>,
 }
 
 impl JournalQueue {
     /// Also returns the body of the thread, which runs until [`Self::stop_thread`] or a failure.
-    pub fn new(mut files: JournalFiles) -> (Self, impl FnOnce() -> Result<(), Error> + Send) {
+    pub fn new(
+        mut journal: Option<VoteJournal>,
+    ) -> (Self, impl FnOnce() -> Result<(), Error> + Send) {
         let (sender, mut jobs) = mpsc::channel::<Job>(QUEUE_CAPACITY);
         let run_jobs = move || {
-            let result =
-                std::iter::from_fn(|| jobs.blocking_recv()).try_for_each(|job| job(&mut files));
+            let result = std::iter::from_fn(|| jobs.blocking_recv())
+                .try_for_each(|job| job(journal.as_mut()));
             result.break_value().unwrap_or(Ok(()))
         };
         (Self(sender), run_jobs)
@@ -55,7 +55,7 @@ impl JournalQueue {
 
     async fn run_operation<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut JournalFiles) -> Result<T, Error> + Send + 'static,
+        operation: impl FnOnce(&mut VoteJournal) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         self.start_operation(operation).await.await
     }
@@ -63,10 +63,15 @@ impl JournalQueue {
     /// Returns once `operation` is queued. It runs even if the handle is dropped.
     async fn start_operation<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut JournalFiles) -> Result<T, Error> + Send + 'static,
+        operation: impl FnOnce(&mut VoteJournal) -> Result<T, Error> + Send + 'static,
     ) -> Handle<T> {
         let (sender, receiver) = oneshot::channel();
-        let job = |files: &mut JournalFiles| match operation(files) {
+        // A missing partition is an error that ends no thread.
+        let missing = || Error::PartitionMissing("the journal is not open".into());
+        let job = move |journal: Option<&mut VoteJournal>| match journal
+            .ok_or_else(missing)
+            .and_then(operation)
+        {
             Err(error) if !is_handled_by_engine(&error) => ControlFlow::Break(Err(error)),
             result => {
                 let _ = sender.send(result);
@@ -94,21 +99,24 @@ impl Storage for ProcessContext {
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         assert!(versions.contains(&DEFAULT_BLOB_VERSION), "no file has a version in {versions:?}");
         let (partition, name, queue) = (partition.to_owned(), name.to_vec(), self.journal.clone());
-        let OpenedFile { file, size, lease } =
-            queue.run_operation(move |files| files.open_file(&partition, &name)).await?;
-        Ok((JournalBlob { file, queue, _lease: lease }, size, DEFAULT_BLOB_VERSION))
+        let open = move |journal: &mut VoteJournal| {
+            let opened = journal.content.open_blob(&partition, &name)?;
+            sync_journal(journal).map(|()| opened)
+        };
+        let (handle, size) = queue.run_operation(open).await?;
+        Ok((JournalBlob { handle, queue }, size, DEFAULT_BLOB_VERSION))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         let (partition, name) = (partition.to_owned(), name.map(<[u8]>::to_vec));
         self.journal
-            .run_operation(move |files| files.remove_files(&partition, name.as_deref()))
+            .run_operation(move |journal| journal.content.remove_blobs(&partition, name.as_deref()))
             .await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         let partition = partition.to_owned();
-        self.journal.run_operation(move |files| files.list_names(&partition)).await
+        self.journal.run_operation(move |journal| journal.content.list_names(&partition)).await
     }
 }
 
@@ -127,9 +135,11 @@ impl Blob for JournalBlob {
     }
 
     async fn read_at(&self, offset: u64, size: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
-        let file = self.file.clone();
+        let handle = self.handle.clone();
         self.queue
-            .run_operation(move |files| Ok(files.read_bytes(&file, offset, size)?.into()))
+            .run_operation(move |journal| {
+                Ok(journal.content.read_blob(&handle, offset, size)?.into())
+            })
             .await
     }
 
@@ -139,11 +149,11 @@ impl Blob for JournalBlob {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        let (file, bytes) = (self.file.clone(), buffers.into().coalesce());
-        let write = move |files: &mut JournalFiles| {
-            files.write_file(&file, offset, bytes.as_ref())?;
+        let (handle, bytes) = (self.handle.clone(), buffers.into().coalesce());
+        let write = move |journal: &mut VoteJournal| {
+            journal.content.write_blob(&handle, offset, bytes.as_ref())?;
             if options.contains(WriteOptions::SYNC) {
-                files.sync_file(&file)?;
+                sync_journal(journal)?;
             }
             Ok(())
         };
@@ -151,8 +161,8 @@ impl Blob for JournalBlob {
     }
 
     async fn resize(&self, size: u64) -> Result<(), Error> {
-        let file = self.file.clone();
-        self.queue.run_operation(move |files| Ok(files.resize_file(&file, size)?)).await
+        let handle = self.handle.clone();
+        self.queue.run_operation(move |journal| journal.content.resize_blob(&handle, size)).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
@@ -160,9 +170,12 @@ impl Blob for JournalBlob {
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let file = self.file.clone();
-        self.queue.start_operation(move |files| Ok(files.sync_file(&file)?)).await
+        self.queue.start_operation(sync_journal).await
     }
+}
+
+fn sync_journal(journal: &mut VoteJournal) -> Result<(), Error> {
+    Ok(journal.sync().map_err(io::Error::other)?)
 }
 
 fn is_handled_by_engine(error: &Error) -> bool {

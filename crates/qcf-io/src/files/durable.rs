@@ -108,14 +108,12 @@ impl DurableFile {
 
     /// Like [`Self::write`], in place and with one sync. A power loss meanwhile can damage the file.
     pub fn overwrite(&self, value: &impl BorshSerialize) -> Result<()> {
-        let bytes = self.encode(value)?;
-        let result = match File::options().write(true).open(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                write_atomically(&self.path, &bytes, FILE_MODE)
-            }
-            opened => opened.and_then(|file| overwrite_content(&file, &bytes)),
-        };
-        result.map_err(|source| self.to_access_error(source))
+        self.write_in_place(value, File::sync_data)
+    }
+
+    /// Like [`Self::overwrite`]. After a power loss the file may hold an earlier value.
+    pub fn overwrite_without_sync(&self, value: &impl BorshSerialize) -> Result<()> {
+        self.write_in_place(value, |_| Ok(()))
     }
 
     /// Returns whether the file exists, and has a bad sector or fails its checksum by one bit or more.
@@ -145,7 +143,7 @@ impl DurableFile {
             if read_bytes(&file, self.max_size)? == original {
                 overwrite_content(&file, &bytes)?;
             }
-            Ok(true)
+            file.sync_all().map(|()| true)
         };
         write().map_err(|source| self.to_access_error(source))
     }
@@ -154,6 +152,23 @@ impl DurableFile {
     /// the same happens to the target.
     pub fn erase(&self) -> Result<()> {
         erase_file(&self.path).map_err(|source| self.to_access_error(source))
+    }
+
+    fn write_in_place(
+        &self,
+        value: &impl BorshSerialize,
+        sync: fn(&File) -> io::Result<()>,
+    ) -> Result<()> {
+        let bytes = self.encode(value)?;
+        let result = match File::options().write(true).open(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                write_atomically(&self.path, &bytes, FILE_MODE)
+            }
+            opened => {
+                opened.and_then(|file| overwrite_content(&file, &bytes).and_then(|()| sync(&file)))
+            }
+        };
+        result.map_err(|source| self.to_access_error(source))
     }
 
     fn encode(&self, value: &impl BorshSerialize) -> Result<Zeroizing<Vec<u8>>> {
@@ -217,7 +232,7 @@ fn overwrite_content(file: &File, bytes: &[u8]) -> io::Result<()> {
     if file.metadata()?.len() > bytes.len() as u64 {
         file.set_len(bytes.len() as u64)?;
     }
-    file.sync_data()
+    Ok(())
 }
 
 fn is_intact(bytes: &[u8]) -> bool {

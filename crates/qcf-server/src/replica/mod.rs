@@ -39,7 +39,7 @@ use futures::{
     stream::{self, BoxStream, FuturesUnordered},
 };
 pub use handle::{ReplicaHandle, Tip};
-pub use membership::key_source::{KeySource, LossHeight};
+pub use membership::key_source::KeySource;
 pub use mixing::MixingStatus;
 pub use peers::admission::{Lane, LaneLimits, MessageKind};
 pub use peers::messages;

@@ -27,3 +27,47 @@ fn every_receipt_survives_a_power_loss_everywhere() {
         }
     }
 }
+
+/// The power fails during a later write of a copy of the vote journal in each round.
+/// Then either nothing else happens, or every server that has two copies loses the same one.
+#[test]
+fn a_bare_quorum_resumes_after_a_power_loss_in_any_write_and_the_loss_of_a_copy() {
+    let mut torn_count = 0;
+    Setup::new(4).run(async |cluster| {
+        cluster.check_convergence().await;
+        for round in 0..90 {
+            let is_writing = |server: &qcf_testing::cluster::Server| {
+                server.disk.votes.copies.lock().iter().any(Option::is_none)
+            };
+            for _ in 0..round / 3 {
+                cluster.run_for(2).await;
+                cluster
+                    .wait_until("a write", 5000, |it| it.servers[..4].iter().any(is_writing))
+                    .await;
+            }
+            for server in 0..4 {
+                cluster.crash_server(server).await;
+                let votes = &mut cluster.servers[server].disk.votes;
+                if votes.copies.lock().iter().any(Option::is_none) {
+                    torn_count += 1;
+                } else if round % 3 < 2 {
+                    votes.copies.lock()[round % 3] = None;
+                    *votes = votes.copy_synced().await;
+                }
+            }
+            let start_ms = cluster.get_time_ms();
+            for server in (0..4).filter(|&server| server != round % 4) {
+                cluster.start_server(server).await;
+            }
+            let has_new_block =
+                |it: &Cluster| it.history.headers[&it.get_height()].time_ms > start_ms;
+            cluster.wait_until("a new block", 15_000, has_new_block).await;
+            cluster.start_server(round % 4).await;
+            cluster.wait_for_members().await;
+        }
+        cluster.check_convergence().await;
+        assert_eq!(cluster.peers.lock().find_double_signing(), None);
+        assert!(cluster.servers.iter().all(|it| it.disk.keys.lock().restore_mark.is_none()));
+    });
+    assert!(torn_count >= 87, "only {torn_count} writes were interrupted");
+}

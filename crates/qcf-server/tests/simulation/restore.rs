@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, mpsc};
 
-use commonware_runtime::Storage;
 use futures::FutureExt;
 use qcf_ceremony::RestoreMark;
 use qcf_consensus::{
@@ -10,9 +9,8 @@ use qcf_consensus::{
     votes::{decode_vote, encode_vote},
 };
 use qcf_protocol::{Block, VoteSubject};
-use qcf_server::replica::{
-    LossHeight,
-    messages::{ProposalMessage, QueryResponse, RecoveryMessage, decode_message, encode_message},
+use qcf_server::replica::messages::{
+    ProposalMessage, QueryResponse, RecoveryMessage, decode_message, encode_message,
 };
 use qcf_store::fault_injection::PowerLoss;
 use qcf_testing::{
@@ -90,10 +88,9 @@ fn a_start_without_peers_keeps_the_evidence_of_a_restored_or_deleted_journal() {
 }
 
 #[test]
-fn a_lost_view_of_a_run_without_keys_waives_no_restore() {
-    check_restore_is_detected_after_run(async |cluster, view| {
+fn a_run_without_keys_waives_no_restore() {
+    check_restore_is_detected_after_run(async |cluster| {
         let disk = &cluster.servers[1].disk;
-        disk.votes.create_empty_blob("v1-epoch-0-follower-lost", &view.to_be_bytes()).await;
         disk.keys.lock().is_unreadable = true;
     });
 }
@@ -101,24 +98,24 @@ fn a_lost_view_of_a_run_without_keys_waives_no_restore() {
 /// An unreadable mark loads as a pending one.
 #[test]
 fn a_run_that_cannot_read_a_resolved_mark_waives_no_restore() {
-    check_restore_is_detected_after_run(async |cluster, _| {
+    check_restore_is_detected_after_run(async |cluster| {
         cluster.servers[1].disk.keys.lock().restore_mark = Some(RestoreMark::Pending);
     });
 }
 
-/// Restores the journal of server 1 in an outage, and runs it once without peers after `inject_fault`,
-/// which gets its last view. In the next run its keys and its resolved mark are readable.
-fn check_restore_is_detected_after_run(inject_fault: impl AsyncFn(&Cluster, u64)) {
+/// Restores the journal of server 1 in an outage, and runs it once without peers after `inject_fault`.
+/// In the next run its keys and its resolved mark are readable.
+fn check_restore_is_detected_after_run(inject_fault: impl AsyncFn(&Cluster)) {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
         let old_votes = cluster.servers[1].disk.votes.copy_synced().await;
         // Every later certificate then holds a vote of server 1.
         cluster.crash_server(0).await;
         cluster.run_for(2000).await;
-        let view = stall_network(cluster).await;
+        stall_network(cluster).await;
         cluster.crash_server(3).await;
         cluster.servers[1].disk.votes = old_votes;
-        inject_fault(cluster, view).await;
+        inject_fault(cluster).await;
         cluster.start_server(1).await;
         cluster.run_for(3000).await;
         cluster.crash_server(1).await;
@@ -221,8 +218,7 @@ fn an_image_that_was_taken_after_a_last_resort_waives_no_later_restore() {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
         let image = cluster.servers[1].disk.copy_synced().await;
-        image.keys.lock().loss_height =
-            Some(LossHeight { height: cluster.get_height(), is_marked: true });
+        image.keys.lock().loss_height = Some(cluster.get_height());
         cluster.run_for(2000).await;
         stall_network(cluster).await;
         cluster.servers[1].disk = image;
@@ -255,7 +251,7 @@ fn deleting_the_mark_ends_an_outage_although_an_earlier_view_is_lost_and_not_fin
 }
 
 #[test]
-fn deleting_the_lost_views_ends_an_outage() {
+fn deleting_the_mark_of_a_lost_view_ends_an_outage() {
     Setup::new(4).run(async |cluster| {
         cluster.check_convergence().await;
         // Server 3 holds the proposal of server 1, and no vote with which it could leave the view.
@@ -273,8 +269,8 @@ fn deleting_the_lost_views_ends_an_outage() {
         cluster.peers.lock().conditions.filter = None;
         lose_view(cluster, view).await;
         check_last_resort(cluster, async |disk| {
-            assert_eq!(disk.keys.lock().restore_mark, None);
-            disk.votes.storage.remove("v1-epoch-0-lost", None).await.unwrap();
+            let expected = RestoreMark::Resolved { epoch: 0, first_signable_view: view + 1 };
+            assert_eq!(disk.keys.lock().restore_mark.take(), Some(expected));
         })
         .await;
     });
@@ -297,11 +293,12 @@ async fn delete_restore_mark(disk: &DiskImage) {
     assert_eq!(disk.keys.lock().restore_mark.take(), Some(RestoreMark::Pending));
 }
 
-/// Leaves the journal of the stopped server 1 as damage in `view` does.
+/// Leaves the stopped server 1 as the upgrade of a journal with damage in `view` does.
 async fn lose_view(cluster: &Cluster, view: u64) {
-    let (votes, name) = (&cluster.servers[1].disk.votes, view.to_be_bytes());
-    votes.storage.remove("v1-epoch-0", Some(&name)).await.unwrap();
-    votes.create_empty_blob("v1-epoch-0-lost", &name).await;
+    let disk = &cluster.servers[1].disk;
+    disk.votes.content.lock().await.remove_blobs("v1-epoch-0", Some(&view.to_be_bytes())).unwrap();
+    let mark = RestoreMark::Resolved { epoch: 0, first_signable_view: view + 1 };
+    disk.keys.lock().restore_mark.get_or_insert(mark);
 }
 
 /// Stops every server but 3. Returns the view that server 1 has last voted to nullify.
@@ -359,6 +356,8 @@ fn restore_beside_faulty_server(restore_mark: Option<RestoreMark>) {
             (0..4).flat_map(|peer| [(server, peer), (peer, server)]).collect();
     };
     Setup::new(4).run(async |cluster| {
+        // Without the mark, a stale read may precede the fork.
+        cluster.clients.allows_stale_reads = restore_mark.is_none();
         cluster.check_convergence().await;
         isolate_server(cluster, 2);
         cluster.run_for(500).await;

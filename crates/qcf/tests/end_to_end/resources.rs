@@ -22,19 +22,20 @@ fn a_flipped_bit_in_every_vote_journal_is_found_and_stops_no_server() {
     source.send(ADDRESS, "before the damage");
     cluster.kill_servers(&[0, 1, 2, 3]);
     for (index, offset) in [1, 100, PAGE_SIZE + 9, 2 * PAGE_SIZE - 3].into_iter().enumerate() {
-        let files = fs::read_dir(get_journal_directory(&cluster, index)).unwrap();
-        let has_page = |path: &PathBuf| fs::metadata(path).unwrap().len() > PAGE_SIZE as u64;
-        let path = files.map(|entry| entry.unwrap().path()).filter(has_page).max().unwrap();
-        let mut content = fs::read(&path).unwrap();
-        content[offset] ^= 4;
-        fs::write(&path, content).unwrap();
+        for name in ["copy-0", "copy-1"] {
+            let path = get_journal_directory(&cluster, index).join(name);
+            let mut content = fs::read(&path).unwrap();
+            let offset = offset % content.len();
+            content[offset] ^= 4;
+            fs::write(&path, content).unwrap();
+        }
     }
     run_server_command(&cluster, 2, "check").expect_error(1, "corrects it at its next start");
 
     cluster.start_all();
     source.send(ADDRESS, "after the damage");
     for server in cluster.list_servers() {
-        assert!(read_log(&server).contains("corrected damage in the vote journal"));
+        assert!(read_log(&server).contains("replacing a faulty file of the vote journal"));
     }
     run_server_command(&cluster, 2, "check").expect_json(0);
 }
@@ -188,7 +189,7 @@ fn run_server_command(cluster: &TestCluster, index: usize, command: &str) -> Out
 }
 
 fn get_journal_directory(cluster: &TestCluster, index: usize) -> PathBuf {
-    cluster.load_server_config(index).unwrap().key_directory.join("votes/v1-epoch-0")
+    cluster.load_server_config(index).unwrap().key_directory.join("votes/journal")
 }
 
 fn read_log(process: &Process) -> String {

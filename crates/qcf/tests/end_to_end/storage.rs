@@ -131,16 +131,16 @@ fn a_server_that_is_marked_as_restored_votes_only_after_a_block_of_the_others() 
 }
 
 #[test]
-fn a_server_with_damaged_synced_sizes_votes_only_after_a_block_of_the_others() {
+fn a_server_without_both_copies_of_its_votes_votes_only_after_a_block_of_the_others() {
     let cluster = TestCluster::launch(4);
-    let path = cluster.load_server_config(3).unwrap().key_directory.join("votes/synced-sizes");
+    let path = cluster.load_server_config(3).unwrap().key_directory.join("votes");
     cluster.kill_servers(&[2, 3]);
-    fs::write(path, [0xa5; 4096]).unwrap();
+    fs::remove_dir_all(path).unwrap();
     check_server_waits_for_a_block(&cluster);
 }
 
 #[test]
-fn check_fails_for_a_damaged_record_and_only_for_inaccessible_entries_of_the_server() {
+fn check_fails_for_a_damaged_journal_and_only_for_inaccessible_entries_of_the_server() {
     let cluster = TestCluster::launch(4);
     let config = cluster.load_server_config(3).unwrap();
     let (data, votes) = (config.data_directory, config.key_directory.join("votes"));
@@ -164,10 +164,12 @@ fn check_fails_for_a_damaged_record_and_only_for_inaccessible_entries_of_the_ser
     for name in ["mailboxes/lost+found", "index/lost+found", "mailboxes/snapshot.bak"] {
         create_link(data.join(name));
     }
-    fs::write(votes.join("synced-sizes"), [0xa5; 4096]).unwrap();
+    let copy_paths = ["copy-0", "copy-1"].map(|name| votes.join("journal").join(name));
+    let copies = copy_paths.each_ref().map(|path| fs::read(path).unwrap());
+    copy_paths.iter().for_each(|path| fs::write(path, [0xa5; 512]).unwrap());
     expect_checks([("disk", None), ("vote_journal", Some("marks itself as restored"))]);
 
-    fs::remove_file(votes.join("synced-sizes")).unwrap();
+    copy_paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
     create_link(data.join("damaged"));
     expect_checks([("disk", Some("damaged; check its owner")), ("vote_journal", None)]);
 

@@ -7,17 +7,9 @@ use qcf_io::files::{sync_parent, write_atomically};
 use qcf_mixnet::KeyShares;
 use qcf_protocol::{CompactTransition, Config, Network, Roster};
 
-/// In the vote journal's directory. It holds a height in decimal, and [`MARKED_SUFFIX`] if that applies.
+/// In the vote journal's directory. It holds a height in decimal, and [`MARKED_SUFFIX`].
 const LOSS_HEIGHT_NAME: &str = "loss-height";
 const MARKED_SUFFIX: &str = " marked";
-
-/// The committed height at which a run had a pending restore mark or a lost view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LossHeight {
-    pub height: u64,
-    /// Whether it had the mark.
-    pub is_marked: bool,
-}
 
 /// Where a server keeps the keys of its roster versions.
 pub trait KeySource: Send + Sync + 'static {
@@ -50,9 +42,10 @@ pub trait KeySource: Send + Sync + 'static {
 
     fn save_restore_mark(&self, mark: RestoreMark) -> anyhow::Result<()>;
 
-    fn load_loss_height(&self) -> Option<LossHeight>;
+    /// Returns the committed height at which the restore mark kept a run from signing.
+    fn load_loss_height(&self) -> Option<u64>;
 
-    fn save_loss_height(&self, height: Option<LossHeight>) -> anyhow::Result<()>;
+    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()>;
 }
 
 impl KeySource for KeyDirectory {
@@ -118,23 +111,17 @@ impl KeySource for KeyDirectory {
         Ok(Self::save_restore_mark(self, mark)?)
     }
 
-    /// A file that is unreadable or damaged waives nothing, which is the safe result.
-    fn load_loss_height(&self) -> Option<LossHeight> {
+    /// A file that is unreadable or damaged overrides nothing, which is the safe result.
+    fn load_loss_height(&self) -> Option<u64> {
         let text = std::fs::read_to_string(self.get_vote_directory().join(LOSS_HEIGHT_NAME));
-        let text = text.ok()?;
-        let prefix = text.strip_suffix(MARKED_SUFFIX);
-        Some(LossHeight {
-            height: prefix.unwrap_or(&text).parse().ok()?,
-            is_marked: prefix.is_some(),
-        })
+        text.ok()?.strip_suffix(MARKED_SUFFIX)?.parse().ok()
     }
 
-    fn save_loss_height(&self, height: Option<LossHeight>) -> anyhow::Result<()> {
+    fn save_loss_height(&self, height: Option<u64>) -> anyhow::Result<()> {
         let path = self.get_vote_directory().join(LOSS_HEIGHT_NAME);
         let result = match height {
-            Some(LossHeight { height, is_marked }) => {
-                let suffix = if is_marked { MARKED_SUFFIX } else { "" };
-                write_atomically(&path, format!("{height}{suffix}").as_bytes(), 0o600)
+            Some(height) => {
+                write_atomically(&path, format!("{height}{MARKED_SUFFIX}").as_bytes(), 0o600)
             }
             None if !path.try_exists()? => Ok(()),
             None => std::fs::remove_file(&path).and_then(|()| sync_parent(&path)),
@@ -155,8 +142,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let keys = KeyDirectory::create(&directory.path().join("keys")).unwrap();
         fs::create_dir_all(keys.get_vote_directory()).unwrap();
-        let create_height = |is_marked| Some(LossHeight { height: 7, is_marked });
-        for expected in [create_height(true), create_height(false), None] {
+        for expected in [Some(7), None] {
             keys.save_loss_height(expected).unwrap();
             assert_eq!(keys.load_loss_height(), expected);
         }

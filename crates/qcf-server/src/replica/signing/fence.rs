@@ -75,6 +75,12 @@ impl SigningFence {
         self.restore_mark
     }
 
+    /// Returns whether a resolved mark already keeps this server from signing in `view` of `epoch`.
+    pub fn is_view_excluded(&self, epoch: u64, view: u64) -> bool {
+        let required = RestoreMark::Resolved { epoch, first_signable_view: view.saturating_add(1) };
+        self.restore_mark.is_some_and(|mark| mark != RestoreMark::Pending && mark.covers(required))
+    }
+
     /// The journal provably lacks a vote, and so may lack any.
     pub fn mark_restored(&mut self) {
         assert!(!self.is_lifted(), "a restore was detected after the fence was lifted");
@@ -183,7 +189,11 @@ impl SigningFence {
         let mut votes = self.responses.values().flatten();
         conditions.is_network_stalled
             && self.responses.len() + 1 >= conditions.quorum
-            && votes.all(|vote| vote.view <= conditions.committed_view || has_cast(vote))
+            && votes.all(|vote| {
+                vote.view <= conditions.committed_view
+                    || has_cast(vote)
+                    || self.is_view_excluded(vote.epoch, vote.view)
+            })
     }
 }
 

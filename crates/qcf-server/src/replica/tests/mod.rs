@@ -174,11 +174,11 @@ impl KeySource for FixedKeys {
         Ok(None)
     }
 
-    fn load_loss_height(&self) -> Option<super::LossHeight> {
+    fn load_loss_height(&self) -> Option<u64> {
         None
     }
 
-    fn save_loss_height(&self, _height: Option<super::LossHeight>) -> anyhow::Result<()> {
+    fn save_loss_height(&self, _height: Option<u64>) -> anyhow::Result<()> {
         Ok(())
     }
 

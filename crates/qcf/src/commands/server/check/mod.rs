@@ -12,7 +12,7 @@ use clap::Args;
 use indicatif::DecimalBytes;
 use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
 use qcf_client::Core;
-use qcf_consensus::vote_journal::{check_record, find_damage, is_journal_entry};
+use qcf_consensus::vote_journal::{LostVotes, inspect_journal, is_journal_entry};
 use qcf_protocol::Network;
 use qcf_server::{
     config::ServerConfig,
@@ -38,8 +38,9 @@ use crate::{
 /// The retries of a failed check of the keys last 3 s, far longer than the syncs of an erasure.
 const KEY_RETRY_COUNT: usize = 12;
 const KEY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A running server may have been writing the record of synced sizes during the first read.
-const RECORD_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A running server may be writing a file of the vote journal during a read.
+const JOURNAL_READ_COUNT: usize = 4;
+const JOURNAL_RETRY_INTERVAL: Duration = Duration::from_millis(30);
 /// A third of the lead at which other servers stop voting for this server's blocks.
 const MAX_CLOCK_SKEW_MS: u64 = qcf_protocol::constants::MAX_CLOCK_LEAD_MS / 3;
 /// Each block carries one leader's clock, so the check takes the median of several.
@@ -273,23 +274,33 @@ fn check_key_disk(key_directory: &Path) -> CheckResult {
 fn check_vote_journal(key_directory: &Path) -> CheckResult {
     let directory = KeyDirectory::open(key_directory)?.get_vote_directory();
     check_write_access(&directory, is_journal_entry)?;
-    let retry_check = |_| {
-        std::thread::sleep(RECORD_RETRY_INTERVAL);
-        check_record(&directory)
+    let mut report = inspect_journal(&directory)?;
+    for _ in 1..JOURNAL_READ_COUNT {
+        if !report.faulty_files.is_empty() {
+            std::thread::sleep(JOURNAL_RETRY_INTERVAL);
+            report = inspect_journal(&directory)?;
+        }
+    }
+    let effect = match report.lost_votes {
+        None => "the server corrects it at its next start".into(),
+        Some(LostVotes::UpTo { epoch, view }) => {
+            format!(
+                "after its next start the server signs nothing up to view {view} of epoch {epoch}"
+            )
+        }
+        Some(LostVotes::Any) => {
+            "at its next start the server marks itself as restored, and then votes \
+            only after a new block of the others"
+                .into()
+        }
     };
-    check_record(&directory).or_else(retry_check).context(
-        "check the disk; at its next start the server marks itself as restored, and then votes only \
-         after a new block of the others",
-    )?;
-    let damaged = find_damage(&directory)?;
-    let Some(damage) = damaged.iter().min_by_key(|damage| damage.is_correctable) else {
-        return Ok((CheckStatus::Ok, "no file is damaged".into()));
-    };
-    let effect = match damage.is_correctable {
-        true => "the server corrects it at its next start".into(),
-        false => format!("after its next start the server signs nothing in view {}", damage.view),
-    };
-    bail!("{} is damaged, so check the disk; {effect}", damage.path.display())
+    match report.faulty_files.first() {
+        Some(path) => {
+            bail!("{} is damaged, missing or outdated, so check the disk; {effect}", path.display())
+        }
+        None if report.lost_votes.is_some() => Ok((CheckStatus::Warning, effect)),
+        None => Ok((CheckStatus::Ok, "no file is damaged".into())),
+    }
 }
 
 /// The service manager may give the server another limit than this process has.

@@ -1,0 +1,33 @@
+# The vote journal in two copies
+
+## Problem
+
+The engine kept a file for each view. It takes a damaged page for an interrupted write and forgets the vote, so qcf parsed those files, corrected them, and guessed between torn and damaged pages with an unsynced side file.
+A model's review counted 23 bugs there, and [recheck-5](bug-recheck-5.md) and [resize-4](bug-resize-4.md) could not be closed with one copy of each vote.
+
+## Options
+
+| Option | Syncs for each view | Verdict |
+|---|---|---|
+| One file for each view, and `synced-sizes` (before) | 7: four appends, two for the new file, one for the removed one | Signs twice after two faults |
+| Keep that journal, add the latest votes in two copies, and discard a damaged journal | 9 or 11 | The review's proposal, not built. The votes alone do not end an outage: a server that voted to finalize a view may not nullify it, and needs the notarization that it discarded. One flipped bit on every server would then stop the network. It also needs a second gate before votes and certificates leave. |
+| Mirror each file of that journal | 14 | Not built. A file that is missing in both still looks like one that was never written. |
+| Both copies in one file, or synced in parallel | 4 | Not built. A power loss can tear both, which looks like the loss of both. |
+| **The whole journal in memory, and two copies of it on disk** | 6: two for each of the two votes, and one for each of the two certificates | Chosen |
+
+The engine already syncs its journal before a vote leaves, so the storage below it is the only gate. A copy holds the certificates too, so either one alone ends an outage.
+
+## Details that matter
+
+- A write always goes to the older copy. Otherwise a torn write could destroy the only copy of a vote.
+- The first design had no sequence file. A lost write in one copy beside a destroyed other copy then looks exactly like a power loss in the first write, which is recheck-5 again. The file is written after both syncs, so it never overstates. Syncing it would cost a third sync for each vote.
+- That file lies outside `votes/`, so it also shows that the directory was deleted or restored alone.
+- A start replaces both copies by renames, because after a failed sync the page cache may hold a vote that the disk lacks.
+- The search for a flipped bit is quadratic, so a start skips it if the other copy is intact and current.
+- A copy is padded to whole pages and rarely changes its size, so that a sync writes no metadata.
+- The copies lie where 0.3.0 refuses a foreign file. A downgrade therefore fails, instead of voting with an empty journal.
+- Lost views are gone. One from an earlier release becomes a resolved restore mark. A pending mark would have stopped an upgrade of all servers at once, since those directories stay long after their views are final.
+
+## Cost
+
+Each write covers the whole journal. While views end without any finalization it grows by a few hundred bytes for each, so such an outage makes each write slower until the next final block.
