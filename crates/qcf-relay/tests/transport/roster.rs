@@ -75,6 +75,19 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     assert!(is_served(&new_server).await);
 }
 
+#[tokio::test]
+async fn inaccessible_state_file_fails_the_start_and_a_damaged_one_is_ignored() {
+    let cluster = Cluster::prepare(1);
+    let (config, path) = (&cluster.relay_configs[0], cluster.relay_configs[0].get_state_file());
+    // A symbolic link to itself is inaccessible even to root.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let error = qcf_relay::Relay::open(config.clone()).err().expect("the relay ignored the file");
+    assert!(format!("{error:#}").contains(path.to_str().unwrap()), "{error:#}");
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(&path, [0xa5; 100]).unwrap();
+    qcf_relay::Relay::open(config.clone()).unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn offline_relay_and_founding_file_follow_200_epochs_to_a_wholly_new_roster() {
     const LAST_EPOCH: u64 = 200;

@@ -118,6 +118,36 @@ fn a_server_and_a_mix_start_their_thread_pool_at_once() {
 }
 
 #[test]
+fn servers_and_relays_keep_running_after_sighup() {
+    use rustix::process::{Pid, Signal, kill_process};
+
+    let cluster = TestCluster::launch(4);
+    let processes = [cluster.list_servers(), cluster.list_relays()].concat();
+    for process in &processes {
+        let pid = Pid::from_raw(process.get_pid().unwrap().unwrap()).unwrap();
+        kill_process(pid, Signal::HUP).unwrap();
+    }
+    cluster.create_client("source").send(ADDRESS, "after the signal");
+    assert!(processes.iter().all(|process| process.is_running().unwrap()));
+}
+
+#[test]
+fn relay_init_prints_no_key_of_a_damaged_file() {
+    let cluster = TestCluster::create(4, |_| {});
+    let config_file = cluster.list_relays()[0].get_config_file();
+    let path = RelayConfig::load(&config_file).unwrap().key_file;
+    let run_init = || QcfCommand::new(&["relay", "--init"]).with_option("--config", &config_file).run_json();
+    run_init().expect_json(0);
+    let mut content = fs::read(&path).unwrap();
+    // In the text of an earlier release, both changes leave hexadecimal digits.
+    for offset in [20, 30] {
+        content[offset] = if content[offset] == b'0' { b'7' } else { b'0' };
+    }
+    fs::write(&path, content).unwrap();
+    run_init().expect_error(2, "relay.key");
+}
+
+#[test]
 fn a_server_refuses_a_message_pattern_of_the_lab() {
     let cluster = TestCluster::create(4, |_| {});
     let path = cluster.get_server(0).unwrap().get_config_file();

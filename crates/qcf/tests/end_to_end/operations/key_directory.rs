@@ -222,6 +222,9 @@ fn commands_that_load_keys_cannot_dump_core() {
     assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
     let commands = [
         "server check --config input.toml",
+        "server run --config input.toml",
+        "relay --config input.toml",
+        "relay --init --config input.toml",
         "ceremony inspect input.toml",
         "change inspect input.toml --network input.toml",
     ];
