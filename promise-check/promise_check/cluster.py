@@ -290,12 +290,15 @@ class Cluster:
 
 
 def get_pid(directory: Path) -> int | None:
-    """Returns the pid of the process that has `directory/pid` as its standard input.
+    """Returns the pid of the process whose command line names a file in `directory`.
 
-    It takes no lock on that file, which a concurrent launcher would take for a process.
+    It takes no lock on the pid file, which a concurrent launcher would take for a process.
     """
     try:
         pid = int((directory / "pid").read_text())
-        return pid if Path(f"/proc/{pid}/fd/0").samefile(directory / "pid") else None
+        # Only root can read the descriptors of a process that has disabled its core dumps.
+        arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        config_file = Path(arguments[arguments.index("--config") + 1])
+        return pid if config_file.parent.samefile(directory) else None
     except (OSError, ValueError):
         return None

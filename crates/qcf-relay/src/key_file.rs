@@ -1,10 +1,14 @@
-//! The file that holds the relay's TLS key: a version line, and the Ed25519 seed in hexadecimal.
+//! The file that holds the seed of the relay's TLS key. Releases up to 0.3 wrote it as text without a
+//! checksum: a version line, and the seed in hexadecimal.
 
-use std::path::Path;
+use std::{io, path::Path};
 
 use anyhow::Context;
 use qcf_crypto::ed25519::{PublicKey, SigningKey};
+use qcf_io::files::{DurableFile, DurableFileError};
 use zeroize::Zeroizing;
+
+use crate::{RelayConfig, roster::RosterFollower};
 
 const VERSION_LINE: &str = "qcf-relay-key-v1";
 
@@ -12,14 +16,44 @@ const VERSION_LINE: &str = "qcf-relay-key-v1";
 /// key for the network file's relay entry.
 pub fn create_key_file(path: &Path) -> anyhow::Result<PublicKey> {
     let key = SigningKey::generate(&mut rand::rng());
-    let seed = Zeroizing::new(hex::encode(key.to_bytes().as_slice()));
-    let text = Zeroizing::new([VERSION_LINE, "\n", &seed, "\n"].concat());
-    qcf_io::files::create_atomically(path, text.as_bytes(), 0o600)
+    DurableFile::new(path)
+        .create(&*key.to_bytes())
         .with_context(|| format!("cannot create the relay key file {}", path.display()))?;
     Ok(key.get_public_key())
 }
 
-pub fn load_key_file(path: &Path) -> anyhow::Result<SigningKey> {
+/// Returns the key with which the relay would run. It needs no network file.
+pub fn load_public_key(config: &RelayConfig) -> anyhow::Result<PublicKey> {
+    let list_keys = || match config.network_file.try_exists()? {
+        true => Ok(Some(RosterFollower::load(config)?.list_relay_keys())),
+        false => Ok(None),
+    };
+    Ok(load_key(&config.key_file, list_keys)?.get_public_key())
+}
+
+/// `list_keys` returns the known relays, which correct a file without a checksum.
+pub(crate) fn load_key(
+    path: &Path,
+    list_keys: impl FnOnce() -> anyhow::Result<Option<Vec<PublicKey>>>,
+) -> anyhow::Result<SigningKey> {
+    let describe = || format!("cannot read the relay key file {}", path.display());
+    match DurableFile::new(path).read() {
+        Err(error @ DurableFileError::Damaged { .. }) => {
+            let key = load_text_key(path).context(error)?;
+            Ok(match list_keys()? {
+                Some(listed_keys) => correct_key(key, &listed_keys),
+                None => key,
+            })
+        }
+        result => {
+            let missing = || io::Error::new(io::ErrorKind::NotFound, "no such file");
+            let seed = result.with_context(describe)?.ok_or_else(missing).with_context(describe)?;
+            Ok(SigningKey::from_bytes(&Zeroizing::new(seed)))
+        }
+    }
+}
+
+fn load_text_key(path: &Path) -> anyhow::Result<SigningKey> {
     let text = qcf_io::files::read_text_file(path, qcf_io::files::MAX_SETTINGS_FILE_SIZE)
         .with_context(|| format!("cannot read the relay key file {}", path.display()))?;
     let mut seed = Zeroizing::new([0; 32]);
@@ -36,7 +70,7 @@ pub fn load_key_file(path: &Path) -> anyhow::Result<SigningKey> {
 
 /// Returns `key`, or the one of `listed_keys` whose seed differs from it in one hexadecimal digit. The
 /// file has no checksum, and a flipped bit that leaves it readable changes one digit.
-pub(crate) fn correct_key(key: SigningKey, listed_keys: &[PublicKey]) -> SigningKey {
+fn correct_key(key: SigningKey, listed_keys: &[PublicKey]) -> SigningKey {
     let is_listed = |key: &SigningKey| listed_keys.contains(&key.get_public_key());
     if is_listed(&key) {
         return key;
@@ -52,10 +86,6 @@ pub(crate) fn correct_key(key: SigningKey, listed_keys: &[PublicKey]) -> Signing
             }
         }
     }
-    tracing::warn!(
-        key = %key.get_public_key(),
-        "the last known list of relays lacks the key in key_file; clients use this relay only once it is listed"
-    );
     key
 }
 
@@ -66,7 +96,7 @@ mod tests {
     use qcf_protocol::{Network, RelayEntry, testing::TestNetwork};
 
     use super::*;
-    use crate::{Relay, RelayConfig};
+    use crate::Relay;
 
     #[test]
     fn key_file_is_private_and_never_overwritten() {
@@ -75,10 +105,10 @@ mod tests {
         let public_key = create_key_file(&path).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
         assert!(create_key_file(&path).is_err());
-        assert_eq!(load_key_file(&path).unwrap().get_public_key(), public_key);
+        assert_eq!(load_key(&path, || Ok(None)).unwrap().get_public_key(), public_key);
 
-        fs::write(&path, &fs::read(&path).unwrap()[..40]).unwrap();
-        assert!(load_key_file(&path).is_err());
+        fs::write(&path, &fs::read(&path).unwrap()[..20]).unwrap();
+        assert!(load_key(&path, || Ok(None)).is_err());
     }
 
     #[test]
@@ -86,14 +116,18 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [network_file, path] =
             ["network.toml", "relay.key"].map(|name| directory.path().join(name));
-        let key = create_key_file(&path).unwrap();
+        let signing_key = SigningKey::from_bytes(&[0x5a; 32]);
+        let key = signing_key.get_public_key();
+        fs::write(&path, format!("{VERSION_LINE}\n{}\n", "5a".repeat(32))).unwrap();
         let genesis = TestNetwork::new(4, 2, 1).network.get_genesis().clone();
         let relays = vec![RelayEntry { address: "relay.example:443".into(), key }];
         fs::write(&network_file, Network::new(genesis, relays).unwrap().to_toml()).unwrap();
         let open_relay = || {
             let config =
                 RelayConfig::new(([127, 0, 0, 1], 0).into(), network_file.clone(), path.clone());
-            Relay::open(config).unwrap().key.get_public_key()
+            let printed_key = load_public_key(&config).unwrap();
+            assert_eq!(Relay::open(config).unwrap().key.get_public_key(), printed_key);
+            printed_key
         };
         let original = fs::read(&path).unwrap();
         for offset in [0, 1, 62, 63].map(|index| VERSION_LINE.len() + 1 + index) {

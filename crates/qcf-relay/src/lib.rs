@@ -21,7 +21,7 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::Context;
 pub use config::RelayConfig;
 use forward::Forwarder;
-pub use key_file::{create_key_file, load_key_file};
+pub use key_file::{create_key_file, load_public_key};
 use qcf_channel::{Limits, Listener, get_spare_descriptor_count};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
@@ -53,11 +53,15 @@ pub struct Relay {
 impl Relay {
     pub fn open(config: RelayConfig) -> anyhow::Result<Self> {
         config.validate()?;
-        let key = load_key_file(&config.key_file)?;
         let follower = RosterFollower::load(&config)?;
-        let network = follower.get_network();
-        let listed_keys: Vec<_> = network.get_relays().iter().map(|relay| relay.key).collect();
-        Ok(Self { key: key_file::correct_key(key, &listed_keys), follower, config })
+        let key = key_file::load_key(&config.key_file, || Ok(Some(follower.list_relay_keys())))?;
+        if !follower.list_relay_keys().contains(&key.get_public_key()) {
+            tracing::warn!(
+                key = %key.get_public_key(),
+                "the last known list of relays lacks the key in key_file; clients use this relay only once it is listed"
+            );
+        }
+        Ok(Self { key, follower, config })
     }
 
     /// Listens on the configured address and blocks until SIGINT or SIGTERM.

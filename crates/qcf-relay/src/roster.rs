@@ -63,6 +63,11 @@ impl RosterFollower {
                 }
             }
             Err(DocumentError::Io { source, .. }) if source.kind() == ErrorKind::NotFound => {}
+            // The file may be intact, and may name the only servers that still run.
+            Err(error @ DocumentError::Io { .. }) => {
+                return Err(error)
+                    .context("cannot read the state file; delete it if the disk has lost it");
+            }
             Err(error) => tracing::warn!("ignoring the state file: {error}"),
         }
         Ok(Self {
@@ -114,6 +119,10 @@ impl RosterFollower {
 
     pub fn get_network(&self) -> Arc<Network> {
         self.network.borrow().clone()
+    }
+
+    pub fn list_relay_keys(&self) -> Vec<ed25519::PublicKey> {
+        self.get_network().get_relays().iter().map(|relay| relay.key).collect()
     }
 
     fn choose_server(&self) -> Option<TransitionSource> {

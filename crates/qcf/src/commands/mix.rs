@@ -38,6 +38,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     if arguments.counts {
         return Ok(list_counts(&config)?);
     }
+    super::server::ignore_hangups()?;
     daemon::exit_on_panic();
     daemon::start_thread_pool()?;
     let identity_key = config.load_identity_key().or_bad_file()?;

@@ -23,19 +23,21 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    crate::runtime::disable_core_dumps()?;
     let config = RelayConfig::load(&arguments.config).or_bad_file()?;
+    initialize_logging(Level::INFO);
     if arguments.init {
         return initialize_key(&config);
     }
-    initialize_logging(Level::INFO);
+    super::server::ignore_hangups()?;
     daemon::exit_on_panic();
     Relay::open(config).or_bad_file()?.run()?;
     Ok(Report::new(json!({ "state": "stopped" }), "The relay stopped."))
 }
 
 fn initialize_key(config: &RelayConfig) -> CommandResult {
-    let key = if config.key_file.exists() {
-        qcf_relay::load_key_file(&config.key_file).or_bad_input()?.get_public_key()
+    let key = if config.key_file.try_exists()? {
+        qcf_relay::load_public_key(config).or_bad_input()?
     } else {
         qcf_relay::create_key_file(&config.key_file)?
     };

@@ -136,7 +136,8 @@ fn relay_init_prints_no_key_of_a_damaged_file() {
     let cluster = TestCluster::create(4, |_| {});
     let config_file = cluster.list_relays()[0].get_config_file();
     let path = RelayConfig::load(&config_file).unwrap().key_file;
-    let run_init = || QcfCommand::new(&["relay", "--init"]).with_option("--config", &config_file).run_json();
+    let run_init =
+        || QcfCommand::new(&["relay", "--init"]).with_option("--config", &config_file).run_json();
     run_init().expect_json(0);
     let mut content = fs::read(&path).unwrap();
     // In the text of an earlier release, both changes leave hexadecimal digits.

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 
+pub(crate) use self::run::ignore_hangups;
 pub use self::run::prepare_server;
 use crate::outcome::CommandResult;
 
@@ -35,10 +36,7 @@ pub struct ConfigArguments {
 }
 
 pub fn run(command: Command) -> CommandResult {
-    // The service manager sets the limits of the server itself.
-    if !matches!(command, Command::Run(_)) {
-        crate::runtime::disable_core_dumps()?;
-    }
+    crate::runtime::disable_core_dumps()?;
     match command {
         Command::Init(arguments) => init::run(arguments),
         Command::Run(arguments) => run::run(&arguments.config),

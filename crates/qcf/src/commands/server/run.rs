@@ -13,6 +13,7 @@ use crate::{
 };
 
 pub fn run(config_file: &Path) -> CommandResult {
+    ignore_hangups()?;
     let config = ServerConfig::load_for_production(config_file).or_bad_file()?;
     prepare_server(&config)?;
     qcf_server::run(config)?;
@@ -36,4 +37,9 @@ pub fn prepare_server(config: &ServerConfig) -> Result<(), CommandError> {
         found_network(founding_file, key_directory, *ceremony_listen, network_file)?;
     }
     Ok(())
+}
+
+/// A service has nothing to reload, and systemd would not restart one that SIGHUP has ended.
+pub(crate) fn ignore_hangups() -> std::io::Result<()> {
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default()).map(drop)
 }
