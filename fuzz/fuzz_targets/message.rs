@@ -104,7 +104,11 @@ fn check_response(response: Response) {
 }
 
 fn check_index(index: Index) {
-    let receipt = ReceiptFile::decode(include_bytes!("../../vectors/receipt.bin")).unwrap().proof;
+    let receipt = ReceiptFile::decode(include_bytes!("../../vectors/receipt.bin"))
+        .unwrap()
+        .proof
+        .to_log_proof()
+        .unwrap();
     let head = receipt.head.verify(&NETWORK, &CHECKPOINT, receipt.log).unwrap();
     if let Ok(index) = index.verify(&head, head.create_range_request(0..head.get_length())) {
         let _ = index.verify_chunk(0, vec![receipt.record]);

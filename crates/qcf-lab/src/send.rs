@@ -113,7 +113,8 @@ impl SealedSend {
     pub fn use_default_schedule(&mut self) {
         let slot = &mut self.pending.slot;
         slot.start_ms = slot.end_ms - u64::from(SlotSettings::DEFAULT.slot_s) * 1000;
-        self.pending.due_ms = draw_first_collection_ms(slot, &mut rand::rng());
+        self.pending.due_ms =
+            draw_first_collection_ms(slot.start_ms..slot.end_ms, &mut rand::rng());
     }
 
     pub async fn upload(&self, operation: &Operation) -> Result<(), UploadError> {
@@ -145,7 +146,9 @@ impl SealedSend {
             // Boxed, because a whole slot's sends wait in this function at once.
             match Box::pin(core.collect_receipt(&self.pending, now_ms)).await.0 {
                 Outcome::Saved(receipt) => return Ok(*receipt),
-                Outcome::Unknown(_) => sleep(get_collection_interval(slot, now_ms)).await,
+                Outcome::Unknown(_) => {
+                    sleep(get_collection_interval(slot.start_ms..slot.end_ms, now_ms)).await
+                }
                 _ => bail!("the mixes returned no valid receipt"),
             }
         }

@@ -7,10 +7,13 @@ use rayon::prelude::*;
 use zeroize::ZeroizeOnDrop;
 
 use crate::{
-    COLUMN_COUNT, DecodedKey, EncryptionKey, ROW_SIZE, Row, RowPlaintext, SchnorrProof,
+    COLUMN_COUNT, DecodedKey, EncryptionKey, KEY_COUNT, ROW_SIZE, Row, RowPlaintext, SchnorrProof,
     codec::implement_opaque_debug,
-    error::{MixnetError, Result},
-    group::{Point, PointBytes, Scalar, decode_point, record_codings, record_multiplications},
+    error::{MixnetError, Result, require},
+    group::{
+        Point, PointBytes, Scalar, decode_point, decode_scalar, record_codings,
+        record_multiplications,
+    },
     sigma::SchnorrEquation,
 };
 
@@ -38,6 +41,10 @@ pub struct EnvelopeContext {
 #[derive(ZeroizeOnDrop)]
 pub struct SealingSecret(Scalar);
 
+/// The randomizer of a sealed row. It decrypts that row, and seals nothing.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct RowOpening([u8; 32]);
+
 /// A row with the proof of its randomizer, in 448 bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedRow {
@@ -49,7 +56,7 @@ pub struct SealedRow {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedRow(Row);
 
-implement_opaque_debug!(SealingSecret);
+implement_opaque_debug!(SealingSecret, RowOpening);
 
 impl EnvelopeContext {
     pub(crate) fn hash_row(&self, row: &Row) -> Digest {
@@ -65,6 +72,10 @@ impl SealingSecret {
     /// Returns `r * G`, which will be the row's [`Row::get_ephemeral_point`].
     pub fn get_point(&self) -> PointBytes {
         PointBytes::encode(&Point::mul_base(&self.0))
+    }
+
+    pub fn to_opening(&self) -> RowOpening {
+        RowOpening(self.0.to_bytes())
     }
 
     /// Fails only if the context's key is invalid.
@@ -97,6 +108,19 @@ impl SealedRow {
         record_multiplications(1, 2);
         self.decode(self.derive_challenge(context))?.verify()?;
         Ok(VerifiedRow(self.row))
+    }
+
+    /// Verifies the row, and returns the plaintext that the holders of the context's key decrypt.
+    pub fn open(&self, context: &EnvelopeContext, opening: &RowOpening) -> Result<RowPlaintext> {
+        self.verify(context)?;
+        let (secret, key) = (SealingSecret(decode_scalar(&opening.0)?), context.key.decode()?);
+        require(secret.get_point() == self.row.get_ephemeral_point(), MixnetError::InvalidProof)?;
+        let mut messages = [[0; 32]; KEY_COUNT];
+        let pairs = self.row.get_elements()[1..].iter().zip(&key.get_bases()[1..]);
+        for (message, (element, key)) in messages.iter_mut().zip(pairs) {
+            *message = (decode_point(element)? - key * secret.0).compress().0;
+        }
+        Ok(RowPlaintext::extract(&messages))
     }
 
     /// Returns what [`Self::verify`] returns for each row, in parallel and at a lower cost. The

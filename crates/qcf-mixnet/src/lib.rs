@@ -33,7 +33,7 @@ pub use dkg::{
     Complaint, Dealing, DealtShares, Dkg, DkgContext, Opening, ReceiverKey, ReceiverSecret,
     VerifiedComplaint, VerifiedDealing,
 };
-pub use envelope::{EnvelopeContext, SealedRow, SealingSecret, VerifiedRow};
+pub use envelope::{EnvelopeContext, RowOpening, SealedRow, SealingSecret, VerifiedRow};
 pub use error::MixnetError;
 pub use group::{PointBytes, ScalarBytes};
 pub use keys::{DecodedKey, DecodedKeySet, EncryptionKey, KeySet, KeyShares};

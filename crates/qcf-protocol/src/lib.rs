@@ -56,7 +56,7 @@ pub use parameters::{Layout, MailboxSelector, Parameters};
 pub use pass::{GroupReceipts, GroupSubmission, InclusionProof, RecordGroup};
 pub use qcf_crypto::Digest;
 pub use read::{ReadChunk, ReadRequest};
-pub use receipt::{Receipt, ReceiptFile, ReceiptProof};
+pub use receipt::{Inclusion, Receipt, ReceiptFile, ReceiptProof, SavedProof};
 pub use record::{Plaintext, Record, RecordKind, Submission};
 pub use roster::{Descriptor, Member, Roster, ServerIndex, Signers};
 pub use schedule::Schedule;

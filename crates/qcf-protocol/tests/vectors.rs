@@ -214,7 +214,7 @@ fn slots_and_passes_match() {
 
 #[test]
 fn messages_match() {
-    let proof = load_receipt_file().proof;
+    let proof = load_receipt_file().proof.to_log_proof().unwrap();
     let transitions = load_compact_source().list_transitions();
     let (log, record) = (proof.log, proof.record);
     let query = MailboxQuery(vec![log]);

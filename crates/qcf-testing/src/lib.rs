@@ -15,6 +15,7 @@ pub mod disk;
 pub mod exit;
 pub mod heap;
 pub mod history;
+pub mod interceptor;
 pub mod keys;
 pub mod limits;
 pub mod machine;

@@ -12,6 +12,7 @@ use tempfile::TempDir;
 
 use crate::{
     cluster::Cluster,
+    interceptor::{InterceptedTransport, Interceptor},
     transport::{Link, SimulatedTransport},
 };
 
@@ -29,13 +30,18 @@ pub struct User {
 impl Cluster {
     /// Returns a user with an empty profile and the founding network file.
     pub fn create_user(&mut self) -> User {
-        self.open_user(TempDir::new().unwrap(), Arc::default())
+        self.create_intercepted_user(Arc::new(()))
+    }
+
+    /// `interceptor` applies until [`Self::restart_user`].
+    pub fn create_intercepted_user(&mut self, interceptor: Arc<dyn Interceptor>) -> User {
+        self.open_user(TempDir::new().unwrap(), Arc::default(), interceptor)
     }
 
     /// Closes the profile of `user` and opens it again, as a new process would.
     pub fn restart_user(&mut self, user: User) -> User {
         drop(user.client);
-        self.open_user(user.profile_directory, user.link)
+        self.open_user(user.profile_directory, user.link, Arc::new(()))
     }
 
     /// Registers `address` with the codes that the servers mail to it.
@@ -43,7 +49,7 @@ impl Cluster {
         let maildir = self.get_client_runtime().get_maildir_path(address);
         let register = async {
             let (mut codes, options) = (MaildirCodes::new(maildir), RegisterOptions::default());
-            user.register(address, Proof::Challenge(&mut codes), &options, |_| {}).await
+            Box::pin(user.register(address, Proof::Challenge(&mut codes), &options, |_| {})).await
         };
         self.run_client(OPERATION_TIMEOUT_MS, register).await.unwrap()
     }
@@ -52,12 +58,18 @@ impl Cluster {
         self.run_client(OPERATION_TIMEOUT_MS, user.fetch(&FetchOptions::default())).await.unwrap()
     }
 
-    fn open_user(&mut self, profile_directory: TempDir, link: Arc<Mutex<Link>>) -> User {
-        let transport = SimulatedTransport {
+    fn open_user(
+        &mut self,
+        profile_directory: TempDir,
+        link: Arc<Mutex<Link>>,
+        interceptor: Arc<dyn Interceptor>,
+    ) -> User {
+        let inner = SimulatedTransport {
             gateways: self.get_client_runtime().gateways.clone(),
             link: link.clone(),
             rng: Arc::new(StdRng::from_rng(&mut self.rng).into()),
         };
+        let transport = InterceptedTransport { inner, interceptor };
         let core = Core::new(self.keys.network.clone(), Arc::new(transport), Timing::default());
         core.seed_schedule(self.rng.random());
         let client = Client::new(core, Profile::open(&profile_directory, None).unwrap()).unwrap();

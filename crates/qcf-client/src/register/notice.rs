@@ -91,7 +91,7 @@ impl Session<'_> {
         submission: &Submission,
     ) -> Result<Option<ReceiptProof>, RegisterError> {
         match self.operation.with_hedge_width(HEDGE_WIDTH).submit(submission).await {
-            Outcome::Saved(receipt) => Ok(Some(receipt.get_proof().clone())),
+            Outcome::Saved(receipt) => Ok(receipt.get_proof().to_log_proof()),
             Outcome::Unknown(UnknownCause::Timeout(error))
             | Outcome::Refused(Refusal::NeverSent(error)) => Err(error.into()),
             _ => Ok(None),

@@ -301,10 +301,14 @@ impl Client {
                 self.repeat_upload(id, pending, envelope, deadline).await?.err().flatten();
         }
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
-        let (outcome, _) = pending.collect_receipt(&self.core, time_ms, permit).await;
-        Ok(match SendEvent::from_outcome(&outcome) {
+        let collected = pending.collect_receipt(&self.core, time_ms, permit).await;
+        Ok(match collected.to_event() {
+            Some(event @ SendEvent::Acknowledged(_)) => {
+                self.record_event(id, event).await?;
+                TurnResult::RetryAt(id, get_retry_time())
+            }
             Some(event) => TurnResult::Collected(id, event),
-            None => match (outcome, upload_error) {
+            None => match (collected.outcome, upload_error) {
                 (Outcome::Unknown(cause @ UnknownCause::Collection(_)), _) => {
                     TurnResult::Failed(id, get_retry_time(), cause.into())
                 }

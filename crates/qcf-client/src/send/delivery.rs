@@ -33,8 +33,6 @@ use crate::{
     },
 };
 
-/// A send waits for a late receipt for one slot length, and this long at least.
-const MIN_OVERDUE_WAIT_MS: u64 = 20_000;
 /// The envelopes that one call seals for a record. A note gets another only if no byte of the last one
 /// has left the device.
 pub(super) const MAX_ENVELOPE_COUNT: usize = 5;
@@ -316,7 +314,7 @@ impl<'a> Delivery<'a> {
         self.upload_end = Instant::now();
         match &result {
             Ok(accepted) => {
-                self.report.is_accepted = self.report.backup_status != Some(BackupStatus::Missing);
+                self.report_acceptance();
                 // If the profile fails now, a later call repeats the upload or collects the receipt.
                 // An error would make the user send the note twice.
                 let _ = self
@@ -343,7 +341,11 @@ impl<'a> Delivery<'a> {
         result
     }
 
-    /// Also follows an upload without an acknowledgement, which the entry may have stored anyway. Asks
+    fn report_acceptance(&mut self) {
+        self.report.is_accepted = self.report.backup_status != Some(BackupStatus::Missing);
+    }
+
+    /// Also follows an upload without an acknowledgement, which the network may have taken anyway. Asks
     /// once at least.
     pub async fn wait_for_receipt(
         &mut self,
@@ -351,20 +353,24 @@ impl<'a> Delivery<'a> {
         checkpoint: &FreshCheckpoint,
         pending: &PendingReceipt,
     ) {
-        let slot_ms = pending.get_slot_range_ms();
-        let overdue_wait_ms = MIN_OVERDUE_WAIT_MS.max(slot_ms.end - slot_ms.start);
-        let deadline = checkpoint.to_instant(pending.due_ms + overdue_wait_ms);
+        let deadline = checkpoint.to_instant(pending.due_ms + pending.get_overdue_wait_ms());
+        let mut pending = pending.clone();
         let mut request_time = checkpoint.to_instant(pending.due_ms);
         while matches!(self.report.outcome, Outcome::Unknown(_)) && request_time <= deadline {
             sleep_until(request_time).await;
             if self.client.check_proxy().await.is_err() {
                 return;
             }
-            let (outcome, traffic) =
+            let collected =
                 pending.collect_receipt(&self.client.core, checkpoint.estimate_time_ms(), ()).await;
-            self.report.traffic += traffic;
-            self.report.outcome = outcome;
-            if let Some(event) = SendEvent::from_outcome(&self.report.outcome) {
+            let event = collected.to_event();
+            self.report.traffic += collected.traffic;
+            self.report.outcome = collected.outcome;
+            if let Some(accepted) = collected.accepted {
+                self.report_acceptance();
+                pending = accepted;
+            }
+            if let Some(event) = event {
                 // An error would hide the receipt. The entry keeps the answer for a later call.
                 let _ = self.client.record_event(id, event).await;
             }

@@ -6,7 +6,8 @@ use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
     Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Slot, Submission,
     backup::{BackupKey, RequestBackup},
-    constants::MAX_NOTE_SIZE,
+    constants::{MAX_NOTE_SIZE, SLOT_LIFETIME_MS},
+    mixing::MixingSlot,
     registration::NamedSender,
     reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::ThreadToken,
@@ -53,12 +54,21 @@ impl fmt::Debug for Note {
 #[derive(Clone, Copy)]
 pub struct RecordBuilder<'a> {
     network: &'a Network,
-    slot: &'a Slot,
+    period: u32,
+    expiry_s: u32,
+    /// The agreed time by which the slot's records are saved, unless there is an outage.
+    release_deadline_ms: u64,
 }
 
 impl<'a> RecordBuilder<'a> {
-    pub fn new(network: &'a Network, slot: &'a Slot) -> Self {
-        Self { network, slot }
+    pub fn new(network: &'a Network, slot: &Slot) -> Self {
+        let release_deadline_ms = slot.get_release_deadline_ms(network.get_schedule());
+        Self { network, period: slot.period, expiry_s: slot.expiry_s, release_deadline_ms }
+    }
+
+    pub fn for_mixing_slot(network: &'a Network, slot: &MixingSlot) -> Self {
+        let release_deadline_ms = slot.end_ms + SLOT_LIFETIME_MS;
+        Self { network, period: slot.period, expiry_s: slot.expiry_s, release_deadline_ms }
     }
 
     /// Encrypts an anonymous request. The key reads its replies.
@@ -96,7 +106,7 @@ impl<'a> RecordBuilder<'a> {
             network,
             recipient,
             log,
-            self.slot.expiry_s,
+            self.expiry_s,
             &ephemeral.get_point(),
             note.0.as_bytes(),
         )?;
@@ -110,9 +120,7 @@ impl<'a> RecordBuilder<'a> {
         sender: Option<&Address>,
         note: &Note,
     ) -> Result<(Submission, SessionKey), InputError> {
-        if self.slot.get_release_deadline_ms(self.network.get_schedule())
-            > capability.get_polling_window().end
-        {
+        if self.release_deadline_ms > capability.get_polling_window().end {
             return Err(InputError::ReplyTooLate);
         }
         let selector = sender.map_or_else(
@@ -121,19 +129,14 @@ impl<'a> RecordBuilder<'a> {
         );
         let log = self.select_log(&selector);
         let (record, session_key) = capability
-            .seal_reply(
-                log,
-                self.slot.expiry_s,
-                &note.to_plaintext(RecordKind::Reply),
-                &mut rand::rng(),
-            )
+            .seal_reply(log, self.expiry_s, &note.to_plaintext(RecordKind::Reply), &mut rand::rng())
             .map_err(|_| InputError::NotARequest)?;
         Ok((Submission { log, record, work: None }, session_key))
     }
 
     pub(super) fn create_backup(&self, key: &BackupKey, backup: &RequestBackup) -> Submission {
         let log = self.select_log(&key.select_mailbox());
-        let record = key.seal_backup(backup, log, self.slot.expiry_s, &mut rand::rng());
+        let record = key.seal_backup(backup, log, self.expiry_s, &mut rand::rng());
         Submission { log, record, work: None }
     }
 
@@ -145,7 +148,7 @@ impl<'a> RecordBuilder<'a> {
     ) -> (Submission, ReplyKey) {
         let log = self.select_log(&self.network.select_mailbox(recipient));
         let (record, secret) =
-            Record::encrypt(self.network, recipient, log, self.slot.expiry_s, ephemeral, plaintext);
+            Record::encrypt(self.network, recipient, log, self.expiry_s, ephemeral, plaintext);
         (
             Submission { log, record, work: None },
             ReplyKey::new(ReplyCapability::new(&record, &secret), ephemeral),
@@ -153,7 +156,7 @@ impl<'a> RecordBuilder<'a> {
     }
 
     fn select_log(&self, selector: &MailboxSelector) -> LogId {
-        let period = self.slot.period;
+        let period = self.period;
         let layout = self.network.get_config().parameters.get_layout(period);
         LogId { period, mailbox: layout.get_mailbox(selector) }
     }

@@ -5,7 +5,7 @@
 use std::{fmt, io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::ReceiptProof;
+use qcf_protocol::{ReceiptProof, SavedProof};
 
 use super::BackupStatus;
 use crate::core::Outcome;
@@ -20,16 +20,16 @@ pub enum SendStatus {
     /// [`Client::search_unknown_records`](crate::Client::search_unknown_records) tells the outcome.
     Unknown,
     /// The proof verified before it was stored.
-    Saved(Box<ReceiptProof>),
+    Saved(Box<SavedProof>),
     /// The record will never appear.
     Refused,
-    /// The record may or may not have arrived, and no mix will give a receipt.
+    /// The record may or may not have arrived, and the network will give no receipt.
     /// [`Client::search_unknown_records`](crate::Client::search_unknown_records) tells the outcome while
     /// the record's period is retained.
     Unresolvable,
-    /// The envelope may have left the device, and no mix has acknowledged it.
+    /// The envelope may have left the device, and the network has not acknowledged it.
     Uploading(Box<PendingReceipt>, EncodedEnvelope),
-    /// The entry mix has acknowledged the envelope. The record is not saved yet. Its sender may go
+    /// A quorum of servers, or the entry mix, has acknowledged the envelope. The record is not saved yet. Its sender may go
     /// offline unless [`Profile::get_backup_status`](crate::Profile::get_backup_status) says that its
     /// backup is missing.
     Accepted(Box<PendingReceipt>),
@@ -43,7 +43,8 @@ pub struct PendingReceipt {
     pub(super) state: PathState,
 }
 
-/// The bytes that every upload of one envelope repeats. Only its path decodes them.
+/// The bytes that every upload of one envelope repeats. Only its path decodes them. They are empty
+/// for a path that needs the envelope after its upload too, and so has it in its [`PathState`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncodedEnvelope(pub(super) Vec<u8>);
 
@@ -51,6 +52,16 @@ pub struct EncodedEnvelope(pub(super) Vec<u8>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum PathState {
     Mix(MixSlot, MixSecrets),
+    Servers(ServerState),
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ServerState {
+    /// Of the slot.
+    pub start_ms: u64,
+    pub end_ms: u64,
+    /// The envelope with its record, its randomizer and its acceptance.
+    pub envelope: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,6 +101,10 @@ enum StoredStatus {
     Unresolvable,
     MixUploading(Box<StoredMixReceipt>, Box<[u8; MIX_ENVELOPE_SIZE]>),
     MixAccepted(Box<StoredMixReceipt>),
+    /// Each with [`PendingReceipt::due_ms`].
+    ServersUploading(u64, ServerState),
+    ServersAccepted(u64, ServerState),
+    SavedInManifest(Box<SavedProof>),
 }
 
 /// What a call has learned or is about to do.
@@ -100,8 +115,8 @@ pub(super) enum SendEvent {
     NeverLeft,
     /// Holds the result of [`PendingReceipt::upload_envelope`].
     Acknowledged(Box<PendingReceipt>),
-    Saved(Box<ReceiptProof>),
-    /// The record has expired, and its verified log lacks it.
+    Saved(Box<SavedProof>),
+    /// The verified log of the expired record lacks it, or the manifest of its finished slot does.
     NotInLog,
     NoReceipt,
 }
@@ -117,12 +132,12 @@ impl SendStatus {
         matches!(self, Self::Saved(_) | Self::Refused)
     }
 
-    /// Returns whether a mix holds the record, or the servers do.
+    /// Returns whether the network holds the envelope or the record.
     pub fn is_accepted(&self) -> bool {
         matches!(self, Self::Accepted(_) | Self::Saved(_))
     }
 
-    /// Returns whether the record is saved, or a mix holds it and the backup that it needs.
+    /// Returns whether the record is saved, or the network holds it and the backup that it needs.
     pub fn is_accepted_with(&self, backup_status: Option<BackupStatus>) -> bool {
         match self {
             Self::Accepted(_) => backup_status != Some(BackupStatus::Missing),
@@ -141,6 +156,7 @@ impl SendStatus {
     pub(super) fn apply_event(self, event: SendEvent, is_resubmitted: bool) -> Self {
         use SendStatus::{Accepted, Refused, Saved, Unresolvable, Uploading};
         match (self, event) {
+            (Saved(old), SendEvent::Saved(proof)) if !old.is_transferable() => Saved(proof),
             (status @ (Saved(_) | Refused), _) => status,
             (_, SendEvent::Saved(proof)) => Saved(proof),
             (_, SendEvent::NoReceipt) => Unresolvable,
@@ -170,6 +186,7 @@ impl PendingReceipt {
     pub fn get_slot_range_ms(&self) -> Range<u64> {
         match &self.state {
             PathState::Mix(slot, _) => slot.start_ms..slot.end_ms,
+            PathState::Servers(state) => state.start_ms..state.end_ms,
         }
     }
 }
@@ -184,7 +201,10 @@ impl BorshSerialize for SendStatus {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let stored = match self.clone() {
             Self::Unknown => StoredStatus::Unknown,
-            Self::Saved(proof) => StoredStatus::Saved(proof),
+            Self::Saved(proof) => match proof.to_log_proof() {
+                Some(proof) => StoredStatus::Saved(Box::new(proof)),
+                None => StoredStatus::SavedInManifest(proof),
+            },
             Self::Refused => StoredStatus::Refused,
             Self::Unresolvable => StoredStatus::Unresolvable,
             Self::Uploading(pending, envelope) => match pending.state {
@@ -192,11 +212,13 @@ impl BorshSerialize for SendStatus {
                     Box::new((slot, pending.due_ms, secrets)),
                     borsh::from_slice(&envelope.0)?,
                 ),
+                PathState::Servers(state) => StoredStatus::ServersUploading(pending.due_ms, state),
             },
             Self::Accepted(pending) => match pending.state {
                 PathState::Mix(slot, secrets) => {
                     StoredStatus::MixAccepted(Box::new((slot, pending.due_ms, secrets)))
                 }
+                PathState::Servers(state) => StoredStatus::ServersAccepted(pending.due_ms, state),
             },
         };
         stored.serialize(writer)
@@ -207,13 +229,24 @@ impl BorshDeserialize for SendStatus {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(match StoredStatus::deserialize_reader(reader)? {
             StoredStatus::Unknown => Self::Unknown,
-            StoredStatus::Saved(proof) => Self::Saved(proof),
+            StoredStatus::Saved(proof) => Self::Saved(Box::new((*proof).into())),
+            StoredStatus::SavedInManifest(proof) => Self::Saved(proof),
             StoredStatus::Refused => Self::Refused,
             StoredStatus::Unresolvable => Self::Unresolvable,
             StoredStatus::MixUploading(pending, envelope) => {
                 Self::Uploading(Box::new((*pending).into()), EncodedEnvelope(envelope.to_vec()))
             }
             StoredStatus::MixAccepted(pending) => Self::Accepted(Box::new((*pending).into())),
+            StoredStatus::ServersUploading(due_ms, state) => {
+                let pending = PendingReceipt { due_ms, state: PathState::Servers(state) };
+                Self::Uploading(Box::new(pending), EncodedEnvelope(Vec::new()))
+            }
+            StoredStatus::ServersAccepted(due_ms, state) => {
+                Self::Accepted(Box::new(PendingReceipt {
+                    due_ms,
+                    state: PathState::Servers(state),
+                }))
+            }
         })
     }
 }
@@ -221,5 +254,11 @@ impl BorshDeserialize for SendStatus {
 impl fmt::Debug for MixSecrets {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("MixSecrets(..)")
+    }
+}
+
+impl fmt::Debug for ServerState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ServerState(..)")
     }
 }

@@ -180,7 +180,8 @@ impl Release {
 
     fn write_answer(&self, position: usize, receipt: Option<&Receipt>) -> Result<()> {
         let secret = &self.content.answer_secrets[position];
-        let answer = secret.seal(receipt.map(Receipt::get_proof), &mut rand::rng());
+        let proof = receipt.and_then(|receipt| receipt.get_proof().to_log_proof());
+        let answer = secret.seal(proof.as_ref(), &mut rand::rng());
         self.answers.write_row(position, &answer)?;
         self.is_answered[position].store(true, Relaxed);
         Ok(())

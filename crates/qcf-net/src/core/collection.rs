@@ -36,7 +36,12 @@ pub struct PendingReceipt {
 
 impl PendingReceipt {
     pub fn new(slot: Slot, ticket: Ticket, answer_key: AnswerKey, rng: &mut impl Rng) -> Self {
-        Self { slot, due_ms: draw_first_collection_ms(&slot, rng), ticket, answer_key }
+        Self {
+            slot,
+            due_ms: draw_first_collection_ms(slot.start_ms..slot.end_ms, rng),
+            ticket,
+            answer_key,
+        }
     }
 
     /// Returns whether an honest entry has the slot's answers by agreed time `time_ms`, or never will.
@@ -96,26 +101,26 @@ impl Core {
     }
 }
 
-/// Returns the agreed time at which to ask for a receipt of `slot` first.
-pub fn draw_first_collection_ms(slot: &Slot, rng: &mut impl Rng) -> u64 {
-    add_slot_fraction(slot, rng.random_range(FIRST_DELAY_SLOT_FRACTIONS))
+/// Returns the agreed time at which to ask first for a receipt of the slot that spans `slot_ms`.
+pub fn draw_first_collection_ms(slot_ms: Range<u64>, rng: &mut impl Rng) -> u64 {
+    add_slot_fraction(&slot_ms, rng.random_range(FIRST_DELAY_SLOT_FRACTIONS))
 }
 
-/// Returns how long to wait after a request at agreed time `time_ms` has left `slot` unanswered.
-pub fn get_collection_interval(slot: &Slot, time_ms: u64) -> Duration {
+/// Returns how long to wait after a request at agreed time `time_ms` has left that slot unanswered.
+pub fn get_collection_interval(slot_ms: Range<u64>, time_ms: u64) -> Duration {
     let Range { start, end } = FIRST_DELAY_SLOT_FRACTIONS;
-    let [start_ms, end_ms] = [start, end].map(|fraction| add_slot_fraction(slot, fraction));
+    let [start_ms, end_ms] = [start, end].map(|fraction| add_slot_fraction(&slot_ms, fraction));
     let first_interval_ms =
-        ((slot.end_ms - slot.start_ms) / 4).min(MAX_FIRST_INTERVAL_MS).max(end_ms - start_ms);
+        ((slot_ms.end - slot_ms.start) / 4).min(MAX_FIRST_INTERVAL_MS).max(end_ms - start_ms);
     let lateness_ms = time_ms.saturating_sub(end_ms);
     Duration::from_millis(
         (lateness_ms / LATENESS_PER_INTERVAL).max(first_interval_ms).min(MAX_INTERVAL_MS),
     )
 }
 
-/// Returns the agreed time that lies `fraction` slot lengths after the end of `slot`.
-fn add_slot_fraction(slot: &Slot, fraction: f64) -> u64 {
-    slot.end_ms + ((slot.end_ms - slot.start_ms) as f64 * fraction) as u64
+/// Returns the agreed time that lies `fraction` slot lengths after the end of `slot_ms`.
+fn add_slot_fraction(slot_ms: &Range<u64>, fraction: f64) -> u64 {
+    slot_ms.end + ((slot_ms.end - slot_ms.start) as f64 * fraction) as u64
 }
 
 #[cfg(test)]
@@ -134,12 +139,13 @@ mod tests {
         let (mut rng, mut counts_by_second) =
             (StdRng::seed_from_u64(1), BTreeMap::<u64, u32>::new());
         for _ in 0..300_000 {
-            let mut time_ms = draw_first_collection_ms(&slot, &mut rng);
+            let mut time_ms = draw_first_collection_ms(slot.start_ms..slot.end_ms, &mut rng);
             assert!(time_ms < slot.end_ms + 90_000, "{} ms", time_ms - slot.end_ms);
             while time_ms < slot.end_ms + 300_000 {
                 *counts_by_second.entry(time_ms / 1000).or_default() += 1;
                 let is_early = time_ms < slot.end_ms + 53_000;
-                time_ms += get_collection_interval(&slot, time_ms).as_millis() as u64;
+                time_ms +=
+                    get_collection_interval(slot.start_ms..slot.end_ms, time_ms).as_millis() as u64;
                 let delay_ms = time_ms - slot.end_ms;
                 assert!(!is_early || delay_ms < 90_000, "{delay_ms} ms");
             }

@@ -3,9 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use qcf_protocol::{
-    FreshnessProof, Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce, Request,
-    Response, ServerIndex, VerifiedCheckpoint, VerifiedHead, VerifyError, beacon::Beacon,
+    FreshnessProof, Heads, Layout, LogId, MailboxQuery, MailboxSelector, Network, Nonce,
+    NonceProof, Request, Response, ServerIndex, VerifiedCheckpoint, VerifiedHead, VerifyError,
+    beacon::{Beacon, BeaconProof},
     mailbox::verify_heads,
+    mixing::VerifiedMixingView,
 };
 use rand::RngExt;
 use tokio::time::Instant;
@@ -41,6 +43,23 @@ impl MailboxHeads {
 }
 
 impl FreshCheckpoint {
+    /// `view` has just arrived, and its checkpoint holds the nonce, which was drawn when `sleep_meter`
+    /// started.
+    pub(super) fn from_view(
+        network: Arc<Network>,
+        view: &VerifiedMixingView,
+        (nonce, proof): (Nonce, NonceProof),
+        sleep_meter: SleepMeter,
+    ) -> Result<Self, VerifyError> {
+        let checkpoint = view.get_checkpoint().clone();
+        let beacon_proof = (view.get_proof().record_beacon)
+            .map(|beacon| BeaconProof { beacon, state_digest: view.get_view().compute_digest() });
+        let beacon = Beacon::from_proof(&network, checkpoint.get_header(), beacon_proof)?;
+        let nonce = Some((nonce, FreshnessProof::Block(proof)));
+        let mailbox_heads = MailboxHeads { checkpoint, heads: Vec::new(), nonce };
+        Ok(Self { mailbox_heads, beacon, network, arrival_time: Instant::now(), sleep_meter })
+    }
+
     /// Returns the checkpoint with its nonce and proof.
     pub fn get_mailbox_heads(&self) -> &MailboxHeads {
         &self.mailbox_heads

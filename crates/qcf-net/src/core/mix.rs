@@ -22,9 +22,9 @@ use crate::transport::{ErrorKind, TransportError};
 /// For an offer, a reservation or an upload. An entry waits 20 round trips for its exit.
 const CALL_TIMEOUT: RoundTrips = RoundTrips(30);
 /// Covers the age of a checkpoint at its arrival, and an upload's way to the entry.
-const UPLOAD_LEAD: RoundTrips = RoundTrips(10);
+pub(super) const UPLOAD_LEAD: RoundTrips = RoundTrips(10);
 /// Exceeds the time to encrypt a record, which differs between requests and replies.
-const MIN_PREPARATION_TIME: Duration = Duration::from_millis(128);
+pub(super) const MIN_PREPARATION_TIME: Duration = Duration::from_millis(128);
 
 /// Why a call to a mix had no result. None of them shows that an envelope will not be released.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -33,6 +33,9 @@ pub enum MixError {
     Slot(#[from] SlotError),
     #[error(transparent)]
     NoRelay(#[from] TimeoutError),
+    /// The servers mix, and none gave a verifiable response.
+    #[error(transparent)]
+    NoQuorum(TimeoutError),
     #[error(transparent)]
     Transport(#[from] TransportError),
     /// The mix's own claim.
@@ -48,9 +51,9 @@ pub enum MixError {
     TimedOut(Duration),
 }
 
-/// The entry did not acknowledge an envelope.
+/// Neither an entry mix nor a quorum of servers has acknowledged an envelope.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("the entry mix did not acknowledge the envelope: {cause}")]
+#[error("the network did not acknowledge the envelope: {cause}")]
 pub struct UploadError {
     /// False only if no byte of the envelope left the device in this call.
     pub was_sent: bool,
@@ -76,6 +79,10 @@ impl UploadError {
 
 impl MixError {
     pub(super) const UNEXPECTED_RESPONSE: Self = Self::Invalid(VerifyError::UnexpectedResponse);
+
+    pub(super) fn from_timeout(error: TimeoutError) -> Self {
+        if error.is_link_failure() { Self::NoRelay(error) } else { Self::NoQuorum(error) }
+    }
 
     /// Returns whether the device's link, the proxy or the relays failed, and not the mix.
     pub fn is_link_failure(&self) -> bool {

@@ -160,7 +160,7 @@ impl Core {
             match self.collect_receipt(&pending, time_ms).await.0 {
                 Outcome::Saved(_) => return Ok(()),
                 Outcome::Unknown(_) if time_ms < slot.end_ms + timeout_ms => {
-                    sleep(get_collection_interval(slot, time_ms)).await;
+                    sleep(get_collection_interval(slot.start_ms..slot.end_ms, time_ms)).await;
                 }
                 Outcome::Unknown(cause) => break cause.to_string(),
                 _ => break "the entry took the envelope, and returned no valid receipt".into(),

@@ -9,12 +9,15 @@ mod change;
 mod collection;
 mod conditions;
 mod device_sleep;
+mod envelope_preparation;
+mod envelope_upload;
 mod epochs;
 mod gateway_transitions;
 mod heads;
 mod health;
 mod hedge;
 mod hedged_call;
+mod manifests;
 mod mix;
 mod mix_health;
 mod operation;
@@ -40,8 +43,11 @@ use self::conditions::Conditions;
 pub use self::device_sleep::simulate_device_sleep;
 pub use self::{
     collection::{PendingReceipt, draw_first_collection_ms, get_collection_interval},
+    envelope_preparation::EnvelopePlan,
+    envelope_upload::FreshTerms,
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
+    manifests::Resolution,
     mix::{Collection, MixError, UploadError, pad_preparation_time},
     mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},

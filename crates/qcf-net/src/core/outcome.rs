@@ -12,7 +12,7 @@ pub enum Outcome {
     Refused(Refusal),
     /// The record may or may not appear, and a later call may tell.
     Unknown(UnknownCause),
-    /// The record may or may not have appeared, and no mix will give a receipt. Only a search of its
+    /// The record may or may not have appeared, and the network will give no receipt. Only a search of its
     /// log can tell, while that is retained.
     Unresolvable,
 }
@@ -32,6 +32,9 @@ pub enum Refusal {
     /// The checkpoint is past the record's expiry, and the log under it lacks the record.
     #[error("the record has expired, and the verified mailbox log lacks it")]
     Expired(Box<MailboxHeads>),
+    /// Every batch that could hold the envelope is finished, and their verified manifests lack the record.
+    #[error("the envelope missed its slot, whose verified manifest lacks the record")]
+    NotInSlot,
 }
 
 /// Why there is no receipt yet.
@@ -48,6 +51,8 @@ pub enum UnknownCause {
     Upload(#[from] UploadError),
     #[error("the mixes have not answered the record's slot yet")]
     SlotUnanswered,
+    #[error("the servers have not finished mixing the record's batch")]
+    BatchUnfinished,
     #[error("cannot collect the receipt: {0}")]
     Collection(MixError),
 }

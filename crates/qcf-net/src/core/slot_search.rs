@@ -37,7 +37,11 @@ const UNANSWERED_RESERVATION_RETRY_COUNT: u32 = 2;
 pub enum OfferError {
     #[error("{}", SlotError::NoMix)]
     NoMix,
-    #[error("no mix offers a slot that leaves the {lead:.1?} which this link and device need")]
+    #[error("the servers have not finished generating their mixing key")]
+    NoKey,
+    #[error(
+        "the network offers no slot that leaves the {lead:.1?} which this link and device need"
+    )]
     TooSlow { lead: Duration },
     #[error("the next slot ends at {end_ms} ms, after the record's limit of {max_end_ms} ms")]
     TooLate { end_ms: u64, max_end_ms: u64 },

@@ -13,24 +13,26 @@ use qcf_protocol::{
 use super::{Fault, Operation, Outcome, Refusal, hedge::COMMIT_DELAY};
 
 /// What the attempts at one submission share.
-struct Attempts<'a> {
-    submission: &'a Submission,
-    /// The calls that may have carried the record off the device.
+#[derive(Default)]
+pub(super) struct Attempts {
+    /// The calls that may have carried it off the device.
     exposure_count: AtomicUsize,
-    /// The servers that claim that the record has expired.
+    /// The servers that claim that it has expired.
     expiry_witnesses: Mutex<BTreeSet<ServerIndex>>,
+}
+
+impl Attempts {
+    pub fn was_sent(&self) -> bool {
+        self.exposure_count.load(Ordering::Relaxed) > 0
+    }
 }
 
 impl Operation {
     /// Submits a record with its work straight to the servers. [`Refusal::NeverSent`] speaks only of
     /// this call.
     pub async fn submit(&self, submission: &Submission) -> Outcome {
-        let attempts = Attempts {
-            submission,
-            exposure_count: AtomicUsize::new(0),
-            expiry_witnesses: Mutex::default(),
-        };
-        let attempt = |server| self.request_receipt(server, &attempts);
+        let attempts = Attempts::default();
+        let attempt = |server| self.request_receipt(server, submission, &attempts);
         match self.run_hedged("a receipt", COMMIT_DELAY, attempt).await {
             Ok((_, Some(receipt))) => Outcome::Saved(Box::new(receipt)),
             Ok((_, None)) => match self.search_log(submission, Default::default(), drop).await {
@@ -38,7 +40,7 @@ impl Operation {
                 Ok(None) => Outcome::Unknown(self.describe_timeout("a receipt").into()),
                 Err(timeout_error) => Outcome::Unknown(timeout_error.into()),
             },
-            Err(timeout_error) if attempts.exposure_count.load(Ordering::Relaxed) == 0 => {
+            Err(timeout_error) if !attempts.was_sent() => {
                 Outcome::Refused(Refusal::NeverSent(timeout_error))
             }
             Err(timeout_error) => Outcome::Unknown(timeout_error.into()),
@@ -49,18 +51,14 @@ impl Operation {
     async fn request_receipt(
         &self,
         server: ServerIndex,
-        attempts: &Attempts<'_>,
+        submission: &Submission,
+        attempts: &Attempts,
     ) -> Result<Option<Receipt>, Fault> {
-        let submission = attempts.submission;
-        let result = self.call_submit(server, submission, attempts).await;
-        if matches!(result, Err(Fault::Rejected(Rejection::Expired))) {
-            let mut witnesses = attempts.expiry_witnesses.lock();
-            witnesses.insert(server);
-            if witnesses.len() > self.get_fault_limit() {
-                return Ok(None);
-            }
+        let request = Request::Submit(Box::new(submission.clone()));
+        match self.call_with_expiry(server, &request, attempts).await? {
+            Some(response) => self.verify_receipt(server, submission, response).await.map(Some),
+            None => Ok(None),
         }
-        self.verify_receipt(server, submission, result?).await.map(Some)
     }
 
     /// Verifies that the `response` of `server` is a receipt of `submission`.
@@ -79,17 +77,28 @@ impl Operation {
         Ok(proof.verify_under(&self.get_network(), checkpoint)?)
     }
 
-    async fn call_submit(
+    /// Returns `None` once more servers than can lie have claimed that the request has expired.
+    pub(super) async fn call_with_expiry(
         &self,
         server: ServerIndex,
-        submission: &Submission,
-        attempts: &Attempts<'_>,
-    ) -> Result<Response, Fault> {
+        request: &Request,
+        attempts: &Attempts,
+    ) -> Result<Option<Response>, Fault> {
         attempts.exposure_count.fetch_add(1, Ordering::Relaxed);
-        let result = self.call(server, &Request::Submit(Box::new(submission.clone()))).await;
-        if matches!(&result, Err(Fault::Transport(error)) if !error.was_sent) {
-            attempts.exposure_count.fetch_sub(1, Ordering::Relaxed);
+        let result = self.call(server, request).await;
+        match &result {
+            Err(Fault::Transport(error)) if !error.was_sent => {
+                attempts.exposure_count.fetch_sub(1, Ordering::Relaxed);
+            }
+            Err(Fault::Rejected(Rejection::Expired)) => {
+                let mut witnesses = attempts.expiry_witnesses.lock();
+                witnesses.insert(server);
+                if witnesses.len() > self.get_fault_limit() {
+                    return Ok(None);
+                }
+            }
+            _ => {}
         }
-        result
+        result.map(Some)
     }
 }

@@ -85,7 +85,10 @@ impl Transport for RelayTransport {
     ) -> Result<TransportResponse, TransportError> {
         let mut call = self.create_call(Target::Server(&server.identity_key), context);
         // Other requests can be large, and a ping that waits behind one would look like lag.
-        if matches!(request, Request::Fresh(..) | Request::Head(_) | Request::Submit(_)) {
+        if matches!(
+            request,
+            Request::Fresh(..) | Request::Head(_) | Request::Submit(_) | Request::Mixing(_)
+        ) {
             call.message_limit = Some(MessageLimit::Small);
         }
         call.is_upload =

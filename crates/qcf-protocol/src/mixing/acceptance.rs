@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    BatchId, ENVELOPE_RECORD_COUNT, EnvelopeSubmission, MixingError, MixingProof, StoredEnvelope,
+    BatchId, ENVELOPE_RECORD_COUNT, EnvelopeSubmission, MixingError, MixingProof, MixingSlot,
+    StoredEnvelope, VerifiedMixingView,
 };
 use crate::{
     Checkpoint, HeadProof, Network, Page, VerifiedCheckpoint, VerifyError, error::require,
@@ -39,24 +40,43 @@ impl Acceptance {
         network: &Network,
         submission: &EnvelopeSubmission,
     ) -> Result<VerifiedAcceptance, VerifyError> {
-        let view = self.state.verify(self.checkpoint.verify(network)?)?;
+        let checkpoint = self.checkpoint.clone().verify(network)?;
+        self.verify_under(network, checkpoint, submission)
+    }
+
+    /// Like [`Self::verify`]. `checkpoint` is the verified form of this acceptance's own.
+    pub fn verify_under(
+        self,
+        network: &Network,
+        checkpoint: VerifiedCheckpoint,
+        submission: &EnvelopeSubmission,
+    ) -> Result<VerifiedAcceptance, VerifyError> {
+        let view = self.state.verify(checkpoint)?;
         require(self.envelopes.len() == submission.envelopes.len(), MixingError::WrongSubject)?;
         let mut batches = Vec::new();
         for (proof, envelope) in self.envelopes.into_iter().zip(&submission.envelopes) {
-            let log = network.get_mixing_slot(envelope.slot)?.get_envelope_log();
-            // The second record of one envelope and the first of the next are no envelope.
-            require(
-                proof.position.is_multiple_of(ENVELOPE_RECORD_COUNT),
-                VerifyError::InvalidProof,
-            )?;
-            let positions = proof.position..proof.position.saturating_add(ENVELOPE_RECORD_COUNT);
-            let page = view.verify_head(log, proof.head)?.verify_page(positions, proof.page)?;
-            let stored = StoredEnvelope::decode(page.get_records())
-                .filter(|stored| stored.holds(envelope))
-                .ok_or(MixingError::WrongSubject)?;
+            let stored = proof.verify(&view, &network.get_mixing_slot(envelope.slot)?)?;
+            require(stored.holds(envelope), MixingError::WrongSubject)?;
             batches.push(stored.batch);
         }
         Ok(VerifiedAcceptance { checkpoint: view.get_checkpoint().clone(), batches })
+    }
+}
+
+impl EnvelopeProof {
+    /// Returns the envelope, which may be of another slot with the same log as `slot`.
+    pub(super) fn verify(
+        self,
+        view: &VerifiedMixingView,
+        slot: &MixingSlot,
+    ) -> Result<StoredEnvelope, VerifyError> {
+        // The second record of one envelope and the first of the next are no envelope.
+        require(self.position.is_multiple_of(ENVELOPE_RECORD_COUNT), VerifyError::InvalidProof)?;
+        let positions = self.position..self.position.saturating_add(ENVELOPE_RECORD_COUNT);
+        let page = view
+            .verify_head(slot.get_envelope_log(), self.head)?
+            .verify_page(positions, self.page)?;
+        Ok(StoredEnvelope::decode(page.get_records()).ok_or(MixingError::WrongSubject)?)
     }
 }
 

@@ -133,7 +133,7 @@ impl EnvelopeSubmission {
 }
 
 impl SlotKey {
-    fn create_context(&self, network: &Network, submission: Digest) -> EnvelopeContext {
+    pub(super) fn create_context(&self, network: &Network, submission: Digest) -> EnvelopeContext {
         let Self { slot, key_number, key } = *self;
         EnvelopeContext {
             network_id: *network.get_id(),

@@ -41,6 +41,11 @@ impl ManifestEntry {
             fingerprint: *record_id.0.first_chunk().expect("a digest has 32 bytes"),
         }
     }
+
+    /// Also true for one in 2^32 other records of `mailbox`.
+    pub fn matches(&self, mailbox: u32, record_id: &Digest) -> bool {
+        u32::from(self.mailbox) == mailbox && record_id.0.starts_with(&self.fingerprint)
+    }
 }
 
 impl ManifestPart {

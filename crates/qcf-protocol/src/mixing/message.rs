@@ -9,7 +9,10 @@ use super::{
     Acceptance, BatchId, EnvelopeSubmission, KeyAnnouncement, MixingError, MixingProof, SlotKey,
     VerifiedMixingView,
 };
-use crate::{Checkpoint, HeadProof, Network, Nonce, NonceProof, VerifyError, error::require};
+use crate::{
+    Checkpoint, HeadProof, Network, Nonce, NonceProof, VerifiedCheckpoint, VerifyError,
+    error::require,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MixingRequest {
@@ -65,7 +68,16 @@ impl SendTerms {
         network: &Network,
         nonce: &Nonce,
     ) -> Result<VerifiedSendTerms, VerifyError> {
-        let checkpoint = self.checkpoint.verify(network)?;
+        let checkpoint = self.checkpoint.clone().verify(network)?;
+        self.verify_under(checkpoint, nonce)
+    }
+
+    /// Like [`Self::verify`]. `checkpoint` is the verified form of these terms' own.
+    pub fn verify_under(
+        self,
+        checkpoint: VerifiedCheckpoint,
+        nonce: &Nonce,
+    ) -> Result<VerifiedSendTerms, VerifyError> {
         self.nonce_proof.verify(nonce, &checkpoint)?;
         let view = self.state.verify(checkpoint)?;
         let announced = view.get_view().keys.iter().map(|announcement| announcement.key_digest);

@@ -4,7 +4,9 @@
 mod acceptance;
 mod envelope;
 mod manifest;
+mod manifest_reader;
 mod message;
+mod receipt;
 mod slot;
 mod state;
 mod tables;
@@ -16,8 +18,10 @@ pub use envelope::{
     WorkBeacon,
 };
 pub use manifest::{MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart};
+pub use manifest_reader::{Manifest, ManifestReader, ManifestState};
 pub use message::{ManifestRange, MixingRequest, MixingResponse, SendTerms, VerifiedSendTerms};
 pub use qcf_mixnet::SealingSecret;
+pub use receipt::{ManifestMatch, ManifestProof, OpenedEnvelope, SentEnvelope};
 pub use slot::{BatchId, MixingSlot, compute_cover_count};
 pub use state::{KeyAnnouncement, MixingProof, MixingView, VerifiedMixingView};
 pub use tables::{Retention, TableKind, get_manifest_log};
@@ -71,6 +75,12 @@ pub enum MixingError {
     MixesAfterServerMixing,
     #[error("the answer is for another envelope or key")]
     WrongSubject,
+    #[error("the claimed positions are not those of the manifest")]
+    WrongManifestRange,
+    #[error("the manifest does not list the record at this position")]
+    RecordNotListed,
+    #[error("the receipt lacks the record's envelope, so it convinces only its sender")]
+    MissingEnvelope,
 }
 
 /// Returns f + 1: the number of hops, of attesters, of dealers, and of shares that decrypt.

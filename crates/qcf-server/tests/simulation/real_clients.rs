@@ -1,5 +1,7 @@
 //! The real client against real replicas, request handlers and registrars.
 
+mod sends;
+
 use std::time::Duration;
 
 use qcf_client::{Address, FetchOptions, FetchReport, Freshness, MessageKind, Outcome};

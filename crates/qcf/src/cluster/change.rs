@@ -246,6 +246,6 @@ fn choose_expiry_ms() -> u64 {
     get_unix_time_ms() + DEFAULT_PROPOSAL_LIFETIME.as_millis() as u64
 }
 
-fn run_to_completion<T>(future: impl Future<Output = T>) -> Result<T> {
+pub(super) fn run_to_completion<T>(future: impl Future<Output = T>) -> Result<T> {
     Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future))
 }

@@ -18,6 +18,11 @@ impl Cluster {
         (0..self.get_topology().mixes.len()).map(|index| self.layout.get_mix(index)).collect()
     }
 
+    /// Returns whether the cluster was founded without mixes, and its servers do not mix either.
+    pub fn lacks_send_path(&self) -> bool {
+        self.get_topology().mixes.is_empty() && !self.get_spec().parameters.has_server_mixing
+    }
+
     /// Spawns mix `index` and returns `true`, unless it is running.
     pub fn start_mix(&self, index: usize) -> Result<bool> {
         let program = self.get_qcf_program()?.with_arguments(&["mix"]);

@@ -7,12 +7,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use qcf_ceremony::load_network;
 
 use super::{
-    Cluster, Process, Program, ServerState, count_running, poll::poll_until,
-    ports::check_port_is_free,
+    Cluster, Process, Program, ServerState, change::run_to_completion, count_running,
+    poll::poll_until, ports::check_port_is_free,
 };
-use crate::admin_client::fetch_status;
+use crate::{admin_client::fetch_status, operator::connect_to_network};
 
 /// For each phase. It allows for 128 servers on 2 cores; a process that exits is reported at once.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -21,7 +22,7 @@ const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Cluster {
     /// Starts every stopped process, and returns when all servers are active, all relays listen
-    /// and no mix lacks a checkpoint. On their first start, the servers found the network.
+    /// and no mix lacks a checkpoint, or the servers have a mixing key. On their first start, the servers found the network.
     ///
     /// `observe` is called several times a second with a progress message. Its error aborts the
     /// wait and leaves the processes running.
@@ -51,6 +52,20 @@ impl Cluster {
         let is_stale = |status: serde_json::Value| status["state"] == "stale";
         wait_for_all("Mixes with a checkpoint", &processes, &mut observe, || {
             Ok(mixes.iter().map(|mix| !fetch_status(mix.admin).is_ok_and(is_stale)).collect())
+        })?;
+        match self.get_spec().parameters.has_server_mixing {
+            true => self.wait_for_mixing_key(&mut observe),
+            false => Ok(()),
+        }
+    }
+
+    /// Asks as a sender does, through the relays.
+    fn wait_for_mixing_key(&self, observe: &mut impl FnMut(&str) -> Result<()>) -> Result<()> {
+        let core = connect_to_network(load_network(&self.layout.get_network_file())?, None)?;
+        let processes = self.list_servers();
+        wait_for_all("Generating the mixing key", &processes, observe, || {
+            let terms = run_to_completion(core.start_operation().get_send_terms())?;
+            Ok(vec![terms.is_ok_and(|terms| terms.has_key()); processes.len()])
         })
     }
 

@@ -5,21 +5,35 @@
 //! the path of a new envelope, and the stored [`PathState`] that of every later step.
 
 mod mix;
+mod servers;
 
 use std::time::Duration;
 
-use qcf_protocol::Schedule;
+use qcf_protocol::{Schedule, ServerIndex, constants::SLOT_LIFETIME_MS};
 use tokio::time::Instant;
 
 use super::{
     PrivacyWarning, RecordBuilder, SendOptions, SendStatus,
     content::SealedDraft,
-    status::{EncodedEnvelope, PathState, PendingReceipt},
+    status::{EncodedEnvelope, PathState, PendingReceipt, SendEvent},
 };
 use crate::{
     InputError,
     core::{Core, FreshCheckpoint, Operation, Outcome, Refusal, Traffic, UploadError},
 };
+
+/// A send waits for a late receipt for one slot length, and this long at least.
+const MIN_MIX_WAIT_MS: u64 = 20_000;
+/// The same if the servers mix: f + 1 hops, of which f may follow a timeout.
+const MIN_SERVER_WAIT_MS: u64 = 120_000;
+
+/// The result of one request for a receipt.
+pub(crate) struct Collected {
+    pub outcome: Outcome,
+    /// What to store if only this request has shown that the envelope is accepted.
+    pub accepted: Option<PendingReceipt>,
+    pub traffic: Traffic,
+}
 
 /// An envelope of which nothing has left the device.
 pub(super) struct PreparedSend {
@@ -41,7 +55,27 @@ pub(super) async fn prepare_envelope(
     slot_limit: Option<(u64, InputError)>,
     create_record: impl Fn(RecordBuilder) -> Result<SealedDraft, InputError>,
 ) -> Result<Result<PreparedSend, Refusal>, InputError> {
-    mix::prepare_envelope(core, operation, options, slot_limit, create_record).await
+    // The client may learn only during the call that the servers have started to mix.
+    let mut network = core.subscribe_to_network();
+    let switch =
+        async { drop(network.wait_for(|it| it.get_config().parameters.has_server_mixing).await) };
+    let prepare =
+        mix::prepare_envelope(core, operation, options, slot_limit.clone(), &create_record);
+    tokio::select! {
+        biased;
+        () = switch => {}
+        result = Box::pin(prepare) => return result,
+    }
+    Box::pin(servers::prepare_envelope(core, operation, options, slot_limit, create_record)).await
+}
+
+impl Collected {
+    /// Returns what the profile does not have yet.
+    pub(super) fn to_event(&self) -> Option<SendEvent> {
+        let acknowledgement =
+            || self.accepted.clone().map(|it| SendEvent::Acknowledged(Box::new(it)));
+        SendEvent::from_outcome(&self.outcome).or_else(acknowledgement)
+    }
 }
 
 impl PreparedSend {
@@ -63,6 +97,9 @@ impl PendingReceipt {
             PathState::Mix(..) => {
                 mix::upload_envelope(operation, envelope, deadline).await.map(|()| self.clone())
             }
+            PathState::Servers(state) => {
+                Box::pin(servers::upload_envelope(operation, state, self.due_ms, deadline)).await
+            }
         }
     }
 
@@ -73,29 +110,49 @@ impl PendingReceipt {
         core: &Core,
         time_ms: u64,
         guard: G,
-    ) -> (Outcome, Traffic) {
+    ) -> Collected {
         match &self.state {
             PathState::Mix(slot, secrets) => {
                 let pending = mix::load_pending_receipt(slot, self.due_ms, secrets);
-                core.collect_receipt_with_guard(&pending, time_ms, guard).await
+                let (outcome, traffic) =
+                    core.collect_receipt_with_guard(&pending, time_ms, guard).await;
+                Collected { outcome, accepted: None, traffic }
+            }
+            PathState::Servers(state) => {
+                Box::pin(servers::collect_receipt(core, state, self.due_ms, time_ms, guard)).await
             }
         }
+    }
+
+    /// Returns the indexes of the servers that signed the envelope's acceptance, in ascending order.
+    /// There is none before it, and none from a separate mix.
+    pub fn list_signers(&self) -> Option<Vec<ServerIndex>> {
+        match &self.state {
+            PathState::Mix(..) => None,
+            PathState::Servers(state) => servers::load_envelope(state)?.list_signers(),
+        }
+    }
+
+    /// Returns how long a send waits for a receipt after it is due.
+    pub(super) fn get_overdue_wait_ms(&self) -> u64 {
+        let slot_ms = self.get_slot_range_ms();
+        (slot_ms.end - slot_ms.start).max(match &self.state {
+            PathState::Mix(..) => MIN_MIX_WAIT_MS,
+            PathState::Servers(_) => MIN_SERVER_WAIT_MS,
+        })
     }
 
     /// Returns the agreed time after which no upload of the envelope can be accepted.
     pub(super) fn get_upload_deadline_ms(&self) -> u64 {
         match &self.state {
             PathState::Mix(slot, _) => mix::load_slot(slot).get_upload_deadline_ms(),
+            PathState::Servers(state) => state.end_ms,
         }
     }
 
     /// Returns how long to wait after a request at agreed time `time_ms` has brought no outcome.
     pub(super) fn get_collection_interval(&self, time_ms: u64) -> Duration {
-        match &self.state {
-            PathState::Mix(slot, _) => {
-                crate::core::get_collection_interval(&mix::load_slot(slot), time_ms)
-            }
-        }
+        crate::core::get_collection_interval(self.get_slot_range_ms(), time_ms)
     }
 
     /// Returns whether an honest network has the receipt by agreed time `time_ms`, or never will.
@@ -104,6 +161,7 @@ impl PendingReceipt {
             PathState::Mix(slot, secrets) => {
                 mix::load_pending_receipt(slot, self.due_ms, secrets).is_overdue(schedule, time_ms)
             }
+            PathState::Servers(state) => time_ms > state.end_ms + SLOT_LIFETIME_MS,
         }
     }
 }

@@ -281,10 +281,10 @@ impl LyingMix {
         for (answer, content) in answers.iter_mut().zip(&contents) {
             let proof = receipts
                 .iter()
-                .map(|receipt| receipt.get_proof())
+                .filter_map(|receipt| receipt.get_proof().to_log_proof())
                 .find(|proof| proof.record == content.record);
             if proof.is_some() || rand::random() {
-                *answer = content.answer_secret.seal(proof, rng);
+                *answer = content.answer_secret.seal(proof.as_ref(), rng);
             }
         }
         state.batch_answers.set(answers).ok().context("the slot has two batches")

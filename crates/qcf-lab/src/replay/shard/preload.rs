@@ -143,7 +143,9 @@ impl Shared {
         };
         let receipts = self.records.save_group(create_records).await?;
         for (receipt, note) in receipts.iter().zip(notes) {
-            let (Some((recipient, note)), proof) = (note, receipt.get_proof()) else { continue };
+            let Some((recipient, note)) = note else { continue };
+            let proof =
+                &receipt.get_proof().to_log_proof().expect("a group has proofs of its logs");
             self.writer.write_entry(&Entry::Send(SendEntry {
                 call: self.describe_call(recipient),
                 submission: Some(SubmissionEvidence {

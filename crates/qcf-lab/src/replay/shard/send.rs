@@ -113,7 +113,7 @@ impl Shard {
     }
 
     fn record_receipt(&self, receipt: &Receipt) -> ReceiptEvidence {
-        let proof = receipt.get_proof();
+        let proof = &receipt.get_proof().to_log_proof().expect("a mix gives the proof of a log");
         self.positions.observe_length(proof.log, self.clock.get_time_us(), proof.head.head.length);
         self.writer.write_receipt(proof)
     }

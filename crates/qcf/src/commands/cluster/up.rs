@@ -47,6 +47,10 @@ pub struct Arguments {
     /// The number of mixes, 1 to 8 [default: 4]
     #[arg(long, value_name = "N")]
     mixes: Option<usize>,
+    /// The servers mix, and no mix process runs. It is hidden until it has been tested against lying
+    /// servers; see `journal/server-mixing.md`.
+    #[arg(long, hide = true, conflicts_with = "mixes")]
+    server_mixing: bool,
     /// The length of a slot, after whose end a request gets its receipt [default: 1]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_S)))]
     slot_s: Option<u32>,
@@ -72,7 +76,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let mut cluster = arguments.directory.open()?;
         let spec = arguments.override_spec(cluster.get_spec().clone()).or_bad_input()?;
         arguments.check_restart(&cluster, &spec).or_bad_input()?;
-        if cluster.list_mixes().is_empty() {
+        if cluster.lacks_send_path() {
             // Processes of an earlier release would refuse the change.
             ensure_stopped(&layout).or_bad_input()?;
             cluster.add_mixes(mix_count, spec.slot_settings).or_bad_input()?;
@@ -85,7 +89,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
             arguments.relays.unwrap_or(DEFAULT_RELAY_COUNT),
         )
         .or_bad_input()?;
-        let topology = topology.with_mixes(mix_count).or_bad_input()?;
+        let topology = match arguments.server_mixing {
+            true => topology,
+            false => topology.with_mixes(mix_count).or_bad_input()?,
+        };
         let spec = arguments.override_spec(ClusterSpec::default()).or_bad_input()?;
         (Cluster::create(directory, spec, topology).or_bad_input()?, ports)
     };
@@ -128,7 +135,9 @@ fn ensure_stopped(layout: &Layout) -> Result<()> {
 impl Arguments {
     fn override_spec(&self, spec: ClusterSpec) -> Result<ClusterSpec> {
         let mailbox_bits = self.users.map(get_default_mailbox_bits);
+        let has_server_mixing = self.server_mixing || spec.parameters.has_server_mixing;
         let mut parameters = mailbox_bits.map_or(spec.parameters, Parameters::new);
+        parameters.has_server_mixing = has_server_mixing;
         parameters.dkim_domains.extend(self.dkim_domain.iter().cloned());
         let period_ms = self.period_s.map_or(spec.period_ms, |period_s| period_s * 1000);
         let (period_s, slot_s) =
@@ -156,15 +165,20 @@ impl Arguments {
         for (option, matches) in [
             ("--servers", self.servers.is_none_or(|count| count == topology.servers.len())),
             ("--relays", self.relays.is_none_or(|count| count == topology.relays.len())),
-            ("--mixes", mix_count == 0 || self.mixes.is_none_or(|count| count == mix_count)),
+            (
+                "--mixes",
+                cluster.lacks_send_path() || self.mixes.is_none_or(|count| count == mix_count),
+            ),
             (
                 "--slot-s",
-                mix_count == 0 || requested.slot_settings.slot_s == spec.slot_settings.slot_s,
+                cluster.lacks_send_path()
+                    || requested.slot_settings.slot_s == spec.slot_settings.slot_s,
             ),
             (
                 "--record-difficulty",
-                mix_count == 0 || requested.slot_settings == spec.slot_settings,
+                cluster.lacks_send_path() || requested.slot_settings == spec.slot_settings,
             ),
+            ("--server-mixing", !self.server_mixing || spec.parameters.has_server_mixing),
             ("--base-port", self.base_port.is_none_or(|port| port == base_port)),
             ("--users", requested.parameters.layouts == spec.parameters.layouts),
             (

@@ -92,6 +92,15 @@ impl TestCluster {
         cluster
     }
 
+    /// Runs `qcf cluster up` with `arguments`.
+    pub fn launch_by_command(server_count: usize, arguments: &[&str]) -> Self {
+        let slot = ClusterSlot::acquire(server_count);
+        let (count, port) = (server_count.to_string(), slot.get_base_port().to_string());
+        let arguments = [&["up", "--servers", &count, "--base-port", &port], arguments].concat();
+        slot.run_cluster_command(&arguments).expect_json(0);
+        Self { cluster: Cluster::open(slot.get_directory()).unwrap(), slot }
+    }
+
     /// Starts nothing, so that the test can edit the configuration before [`Self::start_all`].
     pub fn create(server_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
         Self::create_with_mixes(server_count, MIX_COUNT, edit_spec)

@@ -1,0 +1,162 @@
+//! A sender's calls to servers that mix: for the terms of a send, and for the acceptance of her envelope.
+
+use std::time::Duration;
+
+use qcf_protocol::{
+    Nonce, Request, Response, ServerIndex,
+    envelope::MixRejection,
+    mixing::{MixingRequest, MixingResponse, SentEnvelope, SlotKey, VerifiedSendTerms, WorkBeacon},
+};
+use rand::RngExt;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::{
+    Fault, FreshCheckpoint, MixError, Operation, RoundTrips, TimeoutError, UploadError,
+    device_sleep::SleepMeter, hedge::COMMIT_DELAY, mix::UPLOAD_LEAD, picker::create_retry_backoff,
+    submit::Attempts,
+};
+
+/// A slot must stay open for this long after the upload starts: three hedge rounds or a leader's crash,
+/// and a block. An envelope that has left and misses its slot is refused, and costs the user a new send.
+const MIN_SLOT_LEAD: RoundTrips = RoundTrips(30);
+/// And for this many times the duration of the call for the terms, which waits for a block too.
+const TERMS_DURATION_FACTOR: u32 = 3;
+/// And for half of a long slot. Each of the two counts for this many timeouts at most.
+const MAX_LEAD_TIMEOUT_COUNT: u32 = 2;
+
+/// Terms that are provably newer than the call that asked for them.
+pub struct FreshTerms {
+    pub checkpoint: FreshCheckpoint,
+    terms: VerifiedSendTerms,
+    call_duration: Duration,
+}
+
+impl FreshTerms {
+    pub fn get_beacon(&self) -> WorkBeacon {
+        self.terms.get_view().get_view().beacon
+    }
+
+    pub fn has_key(&self) -> bool {
+        !self.terms.get_view().get_view().keys.is_empty()
+    }
+
+    /// Returns how long a slot of `length` must stay open after an upload of `operation` starts.
+    pub fn compute_lead(&self, operation: &Operation, length: Duration) -> Duration {
+        let max_lead = MAX_LEAD_TIMEOUT_COUNT * operation.get_timeout();
+        let lead = (TERMS_DURATION_FACTOR * self.call_duration).max(length / 2).min(max_lead);
+        lead.max(operation.get_hedge_delay(MIN_SLOT_LEAD))
+    }
+
+    /// Returns the first slot with a key that leaves its lead to an upload at `upload_time`.
+    pub fn select_slot(&self, operation: &Operation, upload_time: Instant) -> Option<SlotKey> {
+        let network = self.checkpoint.get_network();
+        let slot_keys = self.terms.get_open_slots(network);
+        let mut slot_keys =
+            slot_keys.filter_map(|number| self.terms.get_slot_key(network, number).ok());
+        slot_keys.find(|SlotKey { slot, .. }| {
+            let lead =
+                self.compute_lead(operation, Duration::from_millis(slot.end_ms - slot.start_ms));
+            upload_time + lead <= self.checkpoint.to_instant(slot.end_ms)
+        })
+    }
+}
+
+impl Operation {
+    /// The request is the same for every sender and recipient.
+    pub async fn get_send_terms(&self) -> Result<FreshTerms, TimeoutError> {
+        loop {
+            let watch = self.state.suspension.start_watch();
+            let attempt = |server| self.request_terms(server);
+            let (_, terms) = self.run_hedged("a fresh checkpoint", COMMIT_DELAY, attempt).await?;
+            // A response that waited through a suspension would make agreed time lag by as much.
+            if !watch.was_suspended() {
+                return Ok(terms);
+            }
+        }
+    }
+
+    /// Repeats `envelope` until a quorum has accepted it, and returns it with that acceptance. No attempt
+    /// starts after `deadline`. If no time is left for the first one, the error is
+    /// [`MixRejection::Closed`] with nothing sent.
+    pub async fn submit_envelope(
+        &self,
+        envelope: &SentEnvelope,
+        deadline: Instant,
+    ) -> Result<SentEnvelope, UploadError> {
+        let sleep_meter = SleepMeter::start();
+        let get_deadline =
+            || deadline.checked_sub(sleep_meter.get_sleep_time()).unwrap_or_else(Instant::now);
+        let (mut backoff, mut rng) = (create_retry_backoff(self), self.core.create_schedule_rng());
+        let (attempts, mut cause) = (Attempts::default(), None);
+        loop {
+            let _ = timeout_at(get_deadline(), self.try_connect()).await;
+            let was_sent = attempts.was_sent();
+            let lead = if was_sent { Duration::ZERO } else { self.get_delay(UPLOAD_LEAD) };
+            if Instant::now() + lead >= get_deadline() {
+                return Err(UploadError {
+                    was_sent,
+                    cause: cause.unwrap_or(MixRejection::Closed.into()),
+                });
+            }
+            cause = match self.request_acceptance(envelope, &attempts).await {
+                Ok(accepted) => return Ok(accepted),
+                Err(cause @ MixError::Rejected(_)) => {
+                    return Err(UploadError { was_sent: true, cause });
+                }
+                Err(cause) => Some(cause),
+            };
+            sleep_until(get_deadline().min(Instant::now() + backoff.draw_delay(&mut rng))).await;
+        }
+    }
+
+    /// Tries for one timeout. The error is [`MixRejection::Closed`] once more servers than can lie have
+    /// said so. That proves nothing, because an honest server may lag or have deleted the envelope.
+    pub(super) async fn request_acceptance(
+        &self,
+        envelope: &SentEnvelope,
+        attempts: &Attempts,
+    ) -> Result<SentEnvelope, MixError> {
+        let request =
+            &Request::Mixing(Box::new(MixingRequest::Submit(envelope.get_submission().clone())));
+        let attempt = |server| async move {
+            let Some(response) = self.call_with_expiry(server, request, attempts).await? else {
+                return Ok(None);
+            };
+            let MixingResponse::Accepted(acceptance) = to_mixing_response(response)? else {
+                return Err(Fault::UNEXPECTED_RESPONSE);
+            };
+            let checkpoint = self.verify_checkpoint(server, &acceptance.checkpoint).await?;
+            Ok(Some(envelope.with_acceptance(&self.get_network(), acceptance, checkpoint)?))
+        };
+        let result = self.run_hedged("an acceptance", COMMIT_DELAY, attempt).await;
+        result.map_err(MixError::from_timeout)?.1.ok_or(MixRejection::Closed.into())
+    }
+
+    async fn request_terms(&self, server: ServerIndex) -> Result<FreshTerms, Fault> {
+        // Each call has its own nonce, so that servers cannot match the calls of one client by it.
+        let (nonce, start) = (Nonce(rand::rng().random()), Instant::now());
+        let sleep_meter = SleepMeter::start();
+        let response =
+            self.call(server, &Request::Mixing(Box::new(MixingRequest::Terms(nonce)))).await?;
+        let MixingResponse::Terms(terms) = to_mixing_response(response)? else {
+            return Err(Fault::UNEXPECTED_RESPONSE);
+        };
+        let checkpoint = self.verify_checkpoint(server, &terms.checkpoint).await?;
+        let nonce_proof = terms.nonce_proof.clone();
+        let terms = terms.verify_under(checkpoint, &nonce)?;
+        let checkpoint = FreshCheckpoint::from_view(
+            self.get_network(),
+            terms.get_view(),
+            (nonce, nonce_proof),
+            sleep_meter,
+        )?;
+        Ok(FreshTerms { checkpoint, terms, call_duration: start.elapsed() })
+    }
+}
+
+pub(super) fn to_mixing_response(response: Response) -> Result<MixingResponse, Fault> {
+    match response {
+        Response::Mixing(response) => Ok(*response),
+        _ => Err(Fault::UNEXPECTED_RESPONSE),
+    }
+}
