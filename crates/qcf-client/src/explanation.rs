@@ -41,11 +41,9 @@ pub fn describe_status(
     backup_status: Option<BackupStatus>,
 ) -> (&'static str, String) {
     match status {
-        SendStatus::Uploading(pending, _) => {
-            ("Unconfirmed", describe_pending(false, pending.due_ms))
-        }
+        SendStatus::Uploading(pending, _) => ("Unconfirmed", describe_unconfirmed(pending.due_ms)),
         SendStatus::Accepted(pending) if status.is_accepted_with(backup_status) => {
-            ("Accepted", describe_pending(true, pending.due_ms))
+            ("Accepted", describe_accepted(pending.list_signers().is_some(), pending.due_ms))
         }
         SendStatus::Accepted(_) => ("Unconfirmed", MISSING_BACKUP_TEXT.into()),
         SendStatus::Saved(_) => ("Saved", describe_saved(backup_status)),
@@ -82,7 +80,10 @@ pub fn describe_outcome(report: &SendReport) -> String {
             MISSING_BACKUP_TEXT.into()
         }
         Outcome::Unknown(_) => {
-            describe_pending(report.is_accepted, report.receipt_due_ms.unwrap_or_default())
+            match (report.is_accepted, report.receipt_due_ms.unwrap_or_default()) {
+                (true, due_ms) => describe_accepted(report.acceptance_signers.is_some(), due_ms),
+                (false, due_ms) => describe_unconfirmed(due_ms),
+            }
         }
         Outcome::Unresolvable => format!("{NO_RECEIPT_TEXT} {SEARCH_TEXT}"),
     }
@@ -93,6 +94,9 @@ pub fn describe_search_result(result: SearchResult) -> Option<String> {
     Some(match result {
         SearchResult::Resolved => return None,
         SearchResult::NotDue => "Its receipt is not due yet, so nothing was searched.".into(),
+        SearchResult::NotNeeded => {
+            "Its outcome comes without a search, once the servers have delivered the notes of its time.".into()
+        }
         SearchResult::NotExpired { expiry_ms } => format!(
             "The mailbox does not hold it yet. It can arrive until {}, so search again after that.",
             format_time(expiry_ms)
@@ -114,6 +118,8 @@ pub fn describe_refusal(refusal: &Refusal) -> &'static str {
         Refusal::NoOffer(
             OfferError::Unavailable { cause, .. } | OfferError::NotReserved { cause, .. },
         ) if cause.is_link_failure() => describe_link_failure(cause),
+        Refusal::NotUploaded(MixError::NoQuorum(error)) => describe_outage(error),
+        Refusal::NotInSlot => "The note did not reach the servers in time.",
         Refusal::NoOffer(OfferError::NoMix) => {
             "The network takes no notes until its operators add a mix."
         }
@@ -136,14 +142,27 @@ fn describe_link_failure(error: &MixError) -> &'static str {
     }
 }
 
-pub fn describe_pending(is_accepted: bool, receipt_due_ms: u64) -> String {
-    let state = match is_accepted {
-        true => {
-            "The network has it, and delays it to hide whom it is for. You can go offline. It is not saved yet"
-        }
-        false => "The network has not confirmed it yet, so it may or may not arrive",
-    };
-    format!("{state}; its receipt is due at {}. Do not send it again.", format_time(receipt_due_ms))
+/// For `is_agreed`, see [`SendProgress::Accepted`](crate::SendProgress).
+pub fn describe_accepted(is_agreed: bool, receipt_due_ms: u64) -> String {
+    let time = format_time(receipt_due_ms);
+    match is_agreed {
+        true => format!(
+            "You are done, and can go offline. The servers have it, and will deliver it at about {time}. \
+             The delay hides whom it is for. Do not send it again."
+        ),
+        false => format!(
+            "The network has it, and delays it to hide whom it is for. You can go offline. It is not saved \
+             yet; its receipt is due at {time}. Do not send it again."
+        ),
+    }
+}
+
+fn describe_unconfirmed(receipt_due_ms: u64) -> String {
+    format!(
+        "The network has not confirmed it yet, so it may or may not arrive; its receipt is due at {}. Do \
+         not send it again.",
+        format_time(receipt_due_ms)
+    )
 }
 
 fn describe_saved(backup_status: Option<BackupStatus>) -> String {

@@ -96,6 +96,7 @@ impl<'a> Delivery<'a> {
             address,
             session_key: None,
             is_accepted: false,
+            acceptance_signers: None,
             is_backed_up: None,
             backup_status: None,
             receipt_due_ms: None,
@@ -210,6 +211,7 @@ impl<'a> Delivery<'a> {
                 id,
                 receipt_due_ms: pending.due_ms,
                 time_until_due,
+                is_agreed: self.report.acceptance_signers.is_some(),
             });
         }
         self.options.report_upload_end();
@@ -314,7 +316,7 @@ impl<'a> Delivery<'a> {
         self.upload_end = Instant::now();
         match &result {
             Ok(accepted) => {
-                self.report_acceptance();
+                self.report_acceptance(accepted);
                 // If the profile fails now, a later call repeats the upload or collects the receipt.
                 // An error would make the user send the note twice.
                 let _ = self
@@ -341,7 +343,8 @@ impl<'a> Delivery<'a> {
         result
     }
 
-    fn report_acceptance(&mut self) {
+    fn report_acceptance(&mut self, accepted: &PendingReceipt) {
+        self.report.acceptance_signers = accepted.list_signers();
         self.report.is_accepted = self.report.backup_status != Some(BackupStatus::Missing);
     }
 
@@ -367,7 +370,7 @@ impl<'a> Delivery<'a> {
             self.report.traffic += collected.traffic;
             self.report.outcome = collected.outcome;
             if let Some(accepted) = collected.accepted {
-                self.report_acceptance();
+                self.report_acceptance(&accepted);
                 pending = accepted;
             }
             if let Some(event) = event {

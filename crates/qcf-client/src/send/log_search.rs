@@ -7,7 +7,9 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft, status::SendEvent};
+use super::{
+    Draft, DraftStatus, OutboxEntry, PendingReceipt, SendStatus, SentDraft, status::SendEvent,
+};
 use crate::{
     Client, Error, InputError, Profile, ProfileError,
     core::{MAX_CALL_DURATION, Outcome},
@@ -21,6 +23,8 @@ pub enum SearchResult {
     Resolved,
     /// The receipt is not due yet, so the mailbox was not read.
     NotDue,
+    /// The servers mix, and the manifest of the record's batch will tell, so the mailbox was not read.
+    NotNeeded,
     /// The mailbox lacks the record, which may still arrive until this agreed time, in Unix milliseconds.
     NotExpired { expiry_ms: u64 },
     /// The servers no longer hold the record's period, so nothing can tell.
@@ -59,6 +63,7 @@ impl Client {
     }
 
     /// Like [`Self::search_unknown_records`], and shows only the mailbox of the outbox entry `id`.
+    /// It also replaces a receipt that is not [transferable](qcf_protocol::SavedProof::is_transferable).
     pub async fn search_unknown_record(&self, id: &Digest) -> Result<SearchResult, Error> {
         let id = *id;
         let entry = self.profile.run_blocking(move |profile| profile.get_outbox_entry(&id));
@@ -72,7 +77,12 @@ impl Client {
     ) -> Result<Vec<(Digest, SearchResult)>, Error> {
         let deadline = Instant::now() + MAX_CALL_DURATION;
         let mut entries = self.resolve_outbox().await?;
-        entries.retain(|it| !it.status.is_resolved() && only_id.is_none_or(|id| id == it.get_id()));
+        entries.retain(|entry| match (&entry.status, only_id) {
+            (SendStatus::Saved(proof), Some(id)) => {
+                id == entry.get_id() && !proof.is_transferable()
+            }
+            (status, _) => !status.is_resolved() && only_id.is_none_or(|id| id == entry.get_id()),
+        });
         if entries.is_empty() {
             return Ok(Vec::new());
         }
@@ -100,6 +110,9 @@ impl Client {
             Some(Outcome::Unresolvable)
         } else if entry.status.get_pending_receipt().is_some_and(|it| time_ms < it.due_ms) {
             return Ok(SearchResult::NotDue);
+        } else if entry.status.get_pending_receipt().is_some_and(PendingReceipt::has_manifest) {
+            // Such a record may be appended after its expiry, so no log shows that it never will be.
+            return Ok(SearchResult::NotNeeded);
         } else if Instant::now() < deadline {
             self.check_proxy().await?;
             self.store_transitions_during(self.search_record(entry, deadline)).await?
@@ -131,7 +144,10 @@ impl Client {
         let stored = self.profile.run_blocking(move |profile| {
             profile.read(|transaction| transaction.get::<OutcomeSearch>(&id))
         });
-        let cursor = stored.await?.and_then(|stored| stored.cursor);
+        let cursor = match &entry.status {
+            SendStatus::Saved(proof) => Some(proof.position),
+            _ => stored.await?.and_then(|stored| stored.cursor),
+        };
         let (sender, mut receiver) = watch::channel(cursor);
         let run_search = async {
             let operation = self.core.start_operation();

@@ -24,7 +24,7 @@ mod status;
 
 use std::future::pending;
 
-use qcf_protocol::{Address, Digest, LogId, reply::SessionKey};
+use qcf_protocol::{Address, Digest, LogId, ServerIndex, reply::SessionKey};
 
 pub(crate) use self::drafts::SentDraft;
 pub use self::{
@@ -64,9 +64,12 @@ pub struct SendReport {
     pub address: Option<Address>,
     /// Present for a reply that was not refused.
     pub session_key: Option<SessionKey>,
-    /// Whether a mix has acknowledged the envelope, and that of its backup if it needs one. That does
-    /// not make the record saved.
+    /// Whether the network has acknowledged the envelope, and that of its backup if it needs one. That
+    /// does not make the record saved.
     pub is_accepted: bool,
+    /// The indexes of the servers that signed the envelope's acceptance. They deliver the record with
+    /// no further step by its sender. `None` before that, and on a network with separate mixes.
+    pub acceptance_signers: Option<Vec<ServerIndex>>,
     /// Whether the request's backup has a receipt. `None` for a record that gets none: a reply, a named
     /// request, or any of a profile without a codename.
     pub is_backed_up: Option<bool>,

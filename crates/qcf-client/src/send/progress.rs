@@ -26,18 +26,19 @@ pub struct SendOptions {
 /// The steps of a send, in order. `Display` describes each in English.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SendProgress {
-    /// Getting a fresh checkpoint and a mix's offer.
+    /// Getting a fresh checkpoint, and the keys of a slot.
     Connecting,
     /// Doing the proof of work. Deleting the draft still cancels the send.
     Working { percent: u8 },
     /// The note is in the outbox entry `id`, and may have left the device.
     Uploading { id: Digest },
-    /// A mix has the envelope on disk, and that of its backup, so the app may quit. The record is not saved yet.
-    Accepted { id: Digest, receipt_due_ms: u64, time_until_due: Duration },
+    /// The network has the envelope on disk, and that of its backup, so the app may quit. The record is
+    /// not saved yet. `is_agreed` says that a quorum of servers has signed that, and not one separate mix.
+    Accepted { id: Digest, receipt_due_ms: u64, time_until_due: Duration, is_agreed: bool },
 }
 
 impl SendOptions {
-    /// Returns [`Outcome::Unknown`](crate::Outcome) once a mix has accepted the envelope. A later
+    /// Returns [`Outcome::Unknown`](crate::Outcome) once the network has accepted the envelope. A later
     /// sync, watch or [`Client::resolve_outbox`](crate::Client::resolve_outbox) collects the receipt.
     pub fn without_waiting(self) -> Self {
         Self { skips_receipt: true, ..self }
@@ -72,13 +73,18 @@ impl SendOptions {
 impl fmt::Display for SendProgress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Connecting => formatter.write_str("waiting for the servers and a mix"),
+            Self::Connecting => formatter.write_str("waiting for the network"),
             Self::Working { percent } => {
                 write!(formatter, "computing the proof of work that limits spam: {percent}%")
             }
-            Self::Uploading { .. } => formatter.write_str("waiting for a mix to accept the note"),
-            Self::Accepted { time_until_due, .. } => {
-                formatter.write_str("accepted, and not saved yet; the receipt takes about ")?;
+            Self::Uploading { .. } => {
+                formatter.write_str("waiting for the network to accept the note")
+            }
+            Self::Accepted { time_until_due, is_agreed, .. } => {
+                formatter.write_str(match is_agreed {
+                    true => "accepted, so you are done; the delivery takes about ",
+                    false => "accepted, and not saved yet; the receipt takes about ",
+                })?;
                 match time_until_due.as_secs() + 1 {
                     seconds @ ..90 => write!(formatter, "{seconds} s"),
                     seconds => write!(formatter, "{} minutes", seconds.div_ceil(60)),

@@ -51,7 +51,7 @@ pub struct EncodedEnvelope(pub(super) Vec<u8>);
 /// The part of a [`PendingReceipt`] that only the envelope's path uses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum PathState {
-    Mix(MixSlot, MixSecrets),
+    Mix(MixSlot, Box<MixSecrets>),
     Servers(ServerState),
 }
 
@@ -90,7 +90,7 @@ pub(super) struct MixSecrets {
 }
 
 /// The slot, [`PendingReceipt::due_ms`] and the secrets.
-pub(super) type StoredMixReceipt = (MixSlot, u64, MixSecrets);
+pub(super) type StoredMixReceipt = (MixSlot, u64, Box<MixSecrets>);
 
 /// The stored form of [`SendStatus`]. Never change or reorder a variant: a new path appends its own.
 #[derive(BorshSerialize, BorshDeserialize)]

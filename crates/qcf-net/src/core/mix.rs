@@ -35,7 +35,7 @@ pub enum MixError {
     NoRelay(#[from] TimeoutError),
     /// The servers mix, and none gave a verifiable response.
     #[error(transparent)]
-    NoQuorum(TimeoutError),
+    NoQuorum(Box<TimeoutError>),
     #[error(transparent)]
     Transport(#[from] TransportError),
     /// The mix's own claim.
@@ -81,7 +81,7 @@ impl MixError {
     pub(super) const UNEXPECTED_RESPONSE: Self = Self::Invalid(VerifyError::UnexpectedResponse);
 
     pub(super) fn from_timeout(error: TimeoutError) -> Self {
-        if error.is_link_failure() { Self::NoRelay(error) } else { Self::NoQuorum(error) }
+        if error.is_link_failure() { Self::NoRelay(error) } else { Self::NoQuorum(Box::new(error)) }
     }
 
     /// Returns whether the device's link, the proxy or the relays failed, and not the mix.

@@ -133,6 +133,11 @@ impl PendingReceipt {
         }
     }
 
+    /// Returns whether its slot's manifests will prove the record saved or refused.
+    pub(super) fn has_manifest(&self) -> bool {
+        matches!(self.state, PathState::Servers(_))
+    }
+
     /// Returns how long a send waits for a receipt after it is due.
     pub(super) fn get_overdue_wait_ms(&self) -> u64 {
         let slot_ms = self.get_slot_range_ms();

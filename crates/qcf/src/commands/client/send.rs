@@ -11,7 +11,7 @@ use qcf_client::{
     Address, BackupStatus, Client, Digest, Draft, DraftConflict, DraftStatus, InputError, Outcome,
     Profile, ProfileError, Recipient, SendOptions, SendProgress, SendReport, SendStatus,
     core::UnknownCause,
-    explanation::{NO_RECEIPT_TEXT, describe_outcome, describe_pending, describe_refusal},
+    explanation::{NO_RECEIPT_TEXT, describe_accepted, describe_outcome, describe_refusal},
 };
 use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
@@ -81,7 +81,7 @@ struct CommonArguments {
     /// Write the receipt to FILE
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// Exit with code 4 once a mix has accepted the note; `qcf outbox` collects the receipt later
+    /// Exit with code 4 once the network has accepted the note; `qcf outbox` collects the receipt later
     #[arg(long)]
     no_wait: bool,
     /// Send without asking, although the address looks mistyped, the note is empty, or an earlier send
@@ -399,23 +399,31 @@ fn print_codename(words: &str, format: Format) -> io::Result<()> {
 
 /// The progress line stays until the result is dropped.
 fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
-    let advice = match is_temporary {
-        true => "After Ctrl-C, the note still travels, and you get no receipt.",
-        false => "Ctrl-C is safe: `qcf outbox` collects it within 7 days.",
-    };
     let progress = Progress::start("storing the draft");
     let options = SendOptions::default().with_progress(move |step| {
         progress.set_message(&step.to_string());
-        if let SendProgress::Accepted { receipt_due_ms, .. } = step
+        if let SendProgress::Accepted { receipt_due_ms, is_agreed, .. } = step
             && is_waiting
         {
-            let text = describe_pending(true, receipt_due_ms);
+            let text = describe_accepted(is_agreed, receipt_due_ms);
+            let advice = match is_temporary {
+                true => "After Ctrl-C, the note still travels, and you get no receipt.".to_owned(),
+                false => format!(
+                    "Ctrl-C is safe: `qcf outbox` collects it {}.",
+                    describe_collection_time(is_agreed)
+                ),
+            };
             progress.suspend(|| {
                 print_diagnostic(&format!("Accepted. {text}\nWaiting for the receipt. {advice}"))
             });
         }
     });
     if is_waiting { options } else { options.without_waiting() }
+}
+
+/// Returns when a receipt can be collected. Servers keep a manifest for as long as its records.
+fn describe_collection_time(is_agreed: bool) -> &'static str {
+    if is_agreed { "later" } else { "within 7 days" }
 }
 
 fn read_note() -> Result<Zeroizing<String>, CommandError> {
@@ -440,6 +448,7 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
             ("unknown", Exit::Unknown, None, Some("no mix will give a receipt".to_owned()))
         }
     };
+    let signers = receipt.map(|it| it.list_signers()).or(report.acceptance_signers.clone());
     let mut text = match &report.outcome {
         Outcome::Saved(receipt) => format!(
             "Saved for {recipient}: {}\n  {}",
@@ -454,6 +463,9 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
             "Refused. The profile was busy, so the note may not be kept as a draft.\nCause: {refusal}.\n\
              Nothing has left this device, so it is safe to repeat the command."
         ),
+        Outcome::Unknown(_) if codename.is_some() && report.is_accepted && signers.is_some() => {
+            format!("Accepted for {recipient}.\n{} You get no receipt.", describe_outcome(report))
+        }
         Outcome::Unknown(UnknownCause::NotAwaited) if codename.is_some() && report.is_accepted => {
             format!(
                 "Accepted for {recipient}. The note still travels, and you get no receipt. Do not send it again."
@@ -481,9 +493,9 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
             },
             describe_outcome(report),
             if report.is_accepted {
-                "collects the receipt within 7 days"
+                format!("collects the receipt {}", describe_collection_time(signers.is_some()))
             } else {
-                "continues the send, so run it soon"
+                "continues the send, so run it soon".to_owned()
             },
         ),
         Outcome::Unresolvable => match report.id.filter(|_| codename.is_none()) {
@@ -512,7 +524,7 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         "privacy_warning": report.privacy_warning.map(|warning| warning.to_string()),
         "draft_id": report.is_draft_stored.then_some(report.draft_id),
         "position": receipt.map(|receipt| receipt.get_proof().position),
-        "signers": receipt.map(|receipt| receipt.list_signers()),
+        "signers": signers,
         "session_key": session_key,
         "bytes_sent": report.traffic.bytes_sent,
         "bytes_received": report.traffic.bytes_received,

@@ -52,6 +52,7 @@ pub struct EntryQuery {
 #[serde(rename_all = "snake_case")]
 enum SearchFailure {
     NotDue,
+    NotNeeded,
     NotExpired,
     PeriodDeleted,
     Unfinished,
@@ -131,6 +132,7 @@ pub async fn search_unknown_records(
     let failure = match app.client.search_unknown_record(&id).await? {
         SearchResult::Resolved => return Ok(redirect_to_entry(&id)),
         SearchResult::NotDue => "not_due",
+        SearchResult::NotNeeded => "not_needed",
         SearchResult::NotExpired { .. } => "not_expired",
         SearchResult::PeriodDeleted => "period_deleted",
         SearchResult::Unfinished => "unfinished",
@@ -267,6 +269,7 @@ impl SearchFailure {
     fn to_result(self, expiry_ms: u64) -> SearchResult {
         match self {
             Self::NotDue => SearchResult::NotDue,
+            Self::NotNeeded => SearchResult::NotNeeded,
             Self::NotExpired => SearchResult::NotExpired { expiry_ms },
             Self::PeriodDeleted => SearchResult::PeriodDeleted,
             Self::Unfinished => SearchResult::Unfinished,

@@ -117,8 +117,7 @@ fn an_accepted_request_arrives_without_its_sender_who_gets_the_receipt_at_a_late
         let (recipient, sender) = (create_recipient(cluster).await, cluster.create_user());
         let report = send_without_waiting(cluster, &sender, "offline").await;
         assert!(report.is_accepted && matches!(report.outcome, Outcome::Unknown(_)), "{report:?}");
-        let signers = get_only_entry(&sender).status.get_pending_receipt().unwrap().list_signers();
-        assert!(signers.unwrap().len() >= 3);
+        assert!(report.acceptance_signers.unwrap().len() >= 3);
         let sender = cluster.restart_user(sender);
         assert!(matches!(get_only_entry(&sender).status, SendStatus::Accepted(_)));
 

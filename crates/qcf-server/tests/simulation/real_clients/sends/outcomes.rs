@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use qcf_client::{WatchEvent, core::Refusal};
+use qcf_client::{SearchResult, WatchEvent, core::Refusal};
 use qcf_protocol::{
     Response,
     mixing::{MixingResponse, WORK_LIFETIME_MS},
@@ -27,6 +27,20 @@ impl Interceptor for LostUploads {
     fn alter_response(&self, _: usize, response: Response) -> Option<Response> {
         let is_acceptance = matches!(&response, Response::Mixing(it) if matches!(**it, MixingResponse::Accepted(_)));
         (!is_acceptance || self.is_healed.load(Relaxed)).then_some(response)
+    }
+}
+
+/// Loses every request for a manifest.
+#[derive(Default)]
+struct LostManifests {
+    has_read_mailbox: AtomicBool,
+}
+
+impl Interceptor for LostManifests {
+    fn forward_request(&self, _: usize, request: &Request) -> bool {
+        self.has_read_mailbox
+            .fetch_or(matches!(request, Request::Read(ReadRequest::Mailbox(_))), Relaxed);
+        !matches!(request, Request::Mixing(it) if matches!(**it, MixingRequest::FindManifests { .. }))
     }
 }
 
@@ -190,5 +204,36 @@ fn after_the_servers_have_deleted_the_envelopes_the_manifests_tell_each_outcome(
         let (network, entry) = (taken.get_core().get_network(), get_only_entry(&taken));
         let file = entry.get_receipt(&network).unwrap().unwrap().to_file(&network);
         assert!(!listed.is_transferable() && file.verify(&network).is_err());
+
+        // Only a search for this entry shows its mailbox, and gives a receipt that others can verify.
+        assert_eq!(
+            cluster.run_client(TIMEOUT_MS, taken.search_unknown_records()).await.unwrap(),
+            []
+        );
+        let id = entry.get_id();
+        let result = cluster.run_client(TIMEOUT_MS, taken.search_unknown_record(&id)).await;
+        assert_eq!(result.unwrap(), SearchResult::Resolved);
+        let receipt = get_only_entry(&taken).get_receipt(&network).unwrap().unwrap();
+        let receipt = receipt.to_file(&network).verify(&network).unwrap();
+        assert_eq!(receipt.get_proof().position, listed.position);
+    });
+}
+
+#[test]
+fn an_accepted_send_outlasts_an_outage_beyond_its_expiry_and_no_search_refuses_it() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let (recipient, log) =
+            (create_recipient(cluster).await, Arc::new(LostManifests::default()));
+        let sender = cluster.create_intercepted_user(log.clone());
+        assert!(send_without_waiting(cluster, &sender, "delayed").await.is_accepted);
+        skip_time(cluster, 3 * WORK_LIFETIME_MS).await;
+        let results = cluster.run_client(TIMEOUT_MS, sender.search_unknown_records()).await;
+        assert!(matches!(results.unwrap()[..], [(_, SearchResult::NotNeeded)]));
+        assert!(!log.has_read_mailbox.load(Relaxed));
+
+        cluster.run_for(10_000).await;
+        let sender = cluster.restart_user(sender);
+        assert!(matches!(resolve_only_entry(cluster, &sender).await, SendStatus::Saved(_)));
+        assert_eq!(fetch_notes(cluster, &recipient).await, ["delayed"]);
     });
 }
