@@ -28,8 +28,8 @@ pub enum State {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
-    /// Whether the server answers clients. A recovering server does once no peer shows a later
-    /// checkpoint.
+    /// Whether the server answers clients. A recovering server does during a stall, unless it is
+    /// copying a later state.
     pub is_serving: bool,
     pub index: Option<ServerIndex>,
     pub epoch: u64,
@@ -120,7 +120,9 @@ impl<E: Runtime> Replica<E> {
         self.status = Status {
             state: if is_active { State::Active } else { State::Recovering },
             // Without a quorum the fence may stand for long, and stale reads are better than none.
-            is_serving: is_voting || self.is_network_stalled(),
+            is_serving: is_voting
+                || self.is_network_stalled()
+                || (self.is_member_stalled() && self.handle.get_tip().is_some()),
             index: self.epoch.index,
             epoch: self.epoch.number,
             height: committed.height,

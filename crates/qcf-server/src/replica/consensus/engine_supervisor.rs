@@ -26,6 +26,9 @@ pub struct EngineSupervisor {
     timeout_scaler: TimeoutScaler,
     /// The highest view that an engine of this epoch has entered.
     view: u64,
+    /// When `view` began, and when its proposal arrived. Only the log uses them.
+    view_start_ms: Option<u64>,
+    proposal_arrival_ms: Option<u64>,
     /// That of the highest view of this epoch.
     last_notarization: Option<Notarization>,
     requests: PendingEngineRequests,
@@ -79,6 +82,8 @@ impl EngineSupervisor {
             is_lagging: false,
             timeout_scaler: TimeoutScaler::default(),
             view: 1,
+            view_start_ms: None,
+            proposal_arrival_ms: None,
             last_notarization: None,
             requests: PendingEngineRequests::default(),
         }
@@ -115,6 +120,7 @@ impl EngineSupervisor {
     /// [`Self::reconcile_engine`] must follow before the next event is received.
     pub fn enter_epoch(&mut self) {
         self.view = 1;
+        (self.view_start_ms, self.proposal_arrival_ms) = (None, None);
         self.last_notarization = None;
         self.requests = PendingEngineRequests::default();
     }
@@ -216,10 +222,14 @@ impl EngineSupervisor {
             EngineEvent::Verify { slot, block, reply } => {
                 self.requests.verification = Some((slot, block, reply));
                 self.requests.last_verification_ms = time.now_ms;
+                self.proposal_arrival_ms = Some(time.now_ms);
             }
             EngineEvent::Notarized { view, block, signers } => {
                 let is_timely = view >= self.view && !self.has_nullified(view);
-                self.leave_view(view);
+                if !is_timely {
+                    self.log_failed_view(view, true, time);
+                }
+                self.leave_view(view, time);
                 if is_timely {
                     self.timeout_scaler.mark_view_timely();
                 }
@@ -228,9 +238,12 @@ impl EngineSupervisor {
                     self.timeout_scaler.record_notarization(view, time.now_ms);
                 }
             }
-            EngineEvent::Nullified { view } => self.leave_view(view),
+            EngineEvent::Nullified { view } => {
+                self.log_failed_view(view, false, time);
+                self.leave_view(view, time);
+            }
             EngineEvent::Finalized { block, certificate } => {
-                self.leave_view(certificate.view);
+                self.leave_view(certificate.view, time);
                 self.timeout_scaler.record_finalization(certificate.view, time.now_ms);
                 return Some((block, certificate));
             }
@@ -277,8 +290,30 @@ impl EngineSupervisor {
         })
     }
 
-    fn leave_view(&mut self, view: u64) {
+    /// Logs the end of the current view after a timeout, unless its leader is down. With `is_notarized`,
+    /// this server was too slow to vote for its finalization.
+    fn log_failed_view(&self, view: u64, is_notarized: bool, time: &Time) {
+        let Some(((_, engine), start_ms)) = self.engine.as_ref().zip(self.view_start_ms) else {
+            return;
+        };
+        let leader = engine.get_leader(view);
+        if view == self.view && !engine.is_peer_down(leader, to_system_time(time.now_ms)) {
+            tracing::info!(
+                view,
+                leader,
+                is_notarized,
+                duration_ms = time.now_ms.saturating_sub(start_ms),
+                proposal_delay_ms = self.proposal_arrival_ms.map(|it| it.saturating_sub(start_ms)),
+                is_check_pending =
+                    self.requests.verification.as_ref().is_some_and(|it| it.0.view == view),
+                "a view failed"
+            );
+        }
+    }
+
+    fn leave_view(&mut self, view: u64, time: &Time) {
         if view >= self.view {
+            (self.view_start_ms, self.proposal_arrival_ms) = (Some(time.now_ms), None);
             self.view = view + 1;
             self.timeout_scaler.record_view();
         }

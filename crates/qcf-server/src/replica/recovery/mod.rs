@@ -40,6 +40,14 @@ impl<E: Runtime> Replica<E> {
             && self.get_mode().commits_blocks()
     }
 
+    /// Returns whether this member has committed nothing for a while and copies no logs. If it knows a
+    /// later checkpoint, as after a restore of its data, no peer supplies it.
+    pub(super) fn is_member_stalled(&self) -> bool {
+        self.epoch.index.is_some()
+            && self.finalizer.is_stalled(&self.time)
+            && !self.transfer.is_copying()
+    }
+
     pub(super) fn poll_peer_status(&mut self) {
         let urgency = if !self.fence.is_lifted() {
             Urgency::AllPeers
@@ -126,6 +134,8 @@ impl<E: Runtime> Replica<E> {
             self.chain.get_committed().clone(),
             self.admission.list_connected_peers(&self.epoch, &self.time),
         );
+        let has_honest_peer = connected_peers.len() > self.epoch.get_fault_limit();
+        self.transfer.record_sources(self.epoch.number, has_honest_peer);
         let conditions = TransferConditions {
             committed_height: base.height,
             is_in_latest_epoch: self.get_mode() != Mode::Outdated,

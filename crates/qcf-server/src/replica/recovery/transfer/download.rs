@@ -9,7 +9,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use qcf_consensus::{PeerKey, PeerSender, Runtime, Timeouts};
 use qcf_protocol::{Checkpoint, LogId, Network};
 use rand::seq::SliceRandom;
+use tokio::sync::Notify;
 
 use super::window::{Batch, Outcome, VerifiedPage, Window};
 use crate::ledger::{Ledger, RecordIndex, Summary};
@@ -70,6 +71,10 @@ pub struct Progress {
     pub total_record_count: AtomicU64,
     /// That of the verified summary, until the event loop takes it.
     pub checkpoint: Mutex<Option<Checkpoint>>,
+    /// Whether some peer has supplied a summary.
+    pub has_summary: AtomicBool,
+    /// Ends the search for a summary, since `network` or `sources` is outdated.
+    pub search_restart: Notify,
 }
 
 pub struct Transferred {
@@ -92,6 +97,7 @@ impl Download {
         self.sources.sort_by_key(|&(_, is_live)| !is_live);
         let sources: Vec<_> = self.sources.iter().map(|&(key, _)| key).collect();
         let Some(summary) = self.find_summary(&context, &sources).await? else { return Ok(None) };
+        self.progress.has_summary.store(true, Relaxed);
         *self.progress.checkpoint.lock() = Some(summary.checkpoint.clone());
         // The disk may have no room for the new periods beside the expired ones.
         let (disk, network, checkpoint) =
@@ -137,6 +143,7 @@ impl Download {
             let next = tokio::select! {
                 biased;
                 next = queries.next() => next,
+                () = self.progress.search_restart.notified() => return Ok(None),
                 () = context.sleep_until(round_end_time) => {
                     // Faulty peers may be slow on purpose, and an honest one may have caught up.
                     if round_end_time < start_time + MAX_TRANSFERRING_WAIT

@@ -32,6 +32,8 @@ pub struct StateTransfer {
     /// When the committed height last grew or was at `known_height`, or a transfer ended.
     progress_ms: u64,
     is_running: bool,
+    /// The arguments of the last [`Self::record_sources`].
+    sources: (u64, bool),
     /// The state of this server's snapshot, while damage keeps it from being read. Transfers then
     /// follow each other without a pause, so that no earlier state is ever committed or served.
     stored_summary: Option<Arc<Summary>>,
@@ -64,6 +66,20 @@ impl StateTransfer {
 
     pub fn is_running(&self) -> bool {
         self.is_running
+    }
+
+    /// Returns whether a transfer runs and has found a peer's state to copy.
+    pub fn is_copying(&self) -> bool {
+        self.progress.has_summary.load(Relaxed)
+    }
+
+    /// Ends the search of a running transfer if the next one would know more: a new `epoch`, or more than
+    /// f connected peers, of which one is honest. A query to a peer without a connection is lost.
+    pub fn record_sources(&mut self, epoch: u64, has_honest_peer: bool) {
+        let previous = std::mem::replace(&mut self.sources, (epoch, has_honest_peer));
+        if self.sources > previous && self.is_running {
+            self.progress.search_restart.notify_one();
+        }
     }
 
     /// Returns the counters for the [`Download`] that was just requested.

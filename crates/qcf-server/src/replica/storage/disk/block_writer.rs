@@ -15,6 +15,10 @@ use crate::replica::time::{Time, to_unix_ms};
 
 /// One block arrives in each view, so this is about 5 s of them.
 const QUEUE_CAPACITY: usize = 32;
+/// Several syncs precede each vote, so at the default round trip, longer ones soon fail views.
+const SLOW_WRITE_MS: u64 = 100;
+/// The shortest time between two log lines about slow writes.
+const SLOW_WRITE_LOG_INTERVAL_MS: u64 = 1000;
 
 /// A block, unless the job is a probe, and what follows its sync.
 type Job = (Option<Arc<Block>>, Box<dyn FnOnce() + Send>);
@@ -35,15 +39,21 @@ impl BlockWriter {
         let write_start_ms = Arc::<Mutex<Option<u64>>>::default();
         let writer = Self { jobs, write_start_ms: write_start_ms.clone() };
         let task = context.child("block_log").dedicated().spawn(|context| async move {
-            let mut batch = Vec::new();
+            let (mut batch, mut next_log_ms) = (Vec::new(), 0);
             // With a sync for each, a slow disk would always be busy with the blocks of past views.
             while receiver.recv_many(&mut batch, QUEUE_CAPACITY).await > 0 {
-                *write_start_ms.lock() = Some(to_unix_ms(context.current()));
+                let start_ms = to_unix_ms(context.current());
+                *write_start_ms.lock() = Some(start_ms);
                 for block in batch.iter().flat_map(|(block, _)| block) {
                     disk.append_entry(&LogEntry::Block(block.clone()))?;
                 }
                 disk.block_log.sync()?;
                 *write_start_ms.lock() = None;
+                let duration_ms = to_unix_ms(context.current()).saturating_sub(start_ms);
+                if duration_ms >= SLOW_WRITE_MS && start_ms >= next_log_ms {
+                    next_log_ms = start_ms + SLOW_WRITE_LOG_INTERVAL_MS;
+                    tracing::info!(duration_ms, "a sync of the block log was slow");
+                }
                 batch.drain(..).for_each(|(_, on_saved)| on_saved());
             }
             anyhow::Ok(())
