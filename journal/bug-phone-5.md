@@ -35,4 +35,11 @@ A late write thus precedes the wipe's second pass or its own client's check. All
 Systems other than Linux and Android have neither the lock nor the check; no build for one has been run. Pages that the commit adds to its removed journal stay in free blocks, as those of every commit's journal do.
 
 **Tests.** `commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data`, `commit_zeroes_no_file_that_was_renamed_replaced_linked_or_removed` and `closing_a_profile_keeps_the_lock_of_another_in_its_process`.
-`commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data_in_a_hard_link` is expected to fail.
+
+## A hard link, and other systems
+
+The wipe now marks a file that has a hard link too. A client looks for the mark only at the end of a transaction, and ignores one that its profile had at the start, so a profile that is restored into the link later is safe.
+The client uses an ordinary descriptor, which all clients of a process share and close together. That needs neither `O_PATH` nor `/proc`, so the check is compiled on every Unix; only Linux was run.
+`commit_that_outlasts_the_wait_of_a_wipe_leaves_no_data_in_a_hard_link` was expected to fail, and now passes.
+
+No fix exists for a writer that is killed between its late write and its check, is of an earlier release, or uses a file system without modes. By reading, what it leaves is sealed under a key whose salt the wipe has zeroed, unless the commit changed the passphrase.

@@ -44,3 +44,9 @@ Neither layout helps [known-2](bug-known-2.md). Pages and messages still share o
 **Left to try.** The other file, together with a commit that adds its blocks one at a time, and a command that makes a backup.
 
 **Test.** `locked_profile_does_not_show_that_a_fetch_has_added_a_block` in `qcf-client` is expected to fail.
+
+## After reads stopped waiting for commits
+
+A rewrite was rejected above because its lock delays polls. [Reads now ignore the lock](profile-locks.md), so it was considered again, on paper only. A `VACUUM` after such a fetch would pass the test and still leak:
+SQLite counts rewrites in its schema cookie, and a sender's file, which is never rewritten, has another layout. Rewriting at every new block costs the whole file for each 35 messages, in memory too.
+What seems sound is to add spare blocks in geometric steps, whichever kind needs one, and to rewrite the file and reset the cookie at each step. That was not built.

@@ -47,4 +47,11 @@ A receipt became due during a watch's commit of 48 s. Before, 6 of 6 collections
 **Cost.** Each commit of a read loads the subscriptions and open requests once more, and each transaction during a read the pending receipts. The fix caused two regressions, which are fixed: [snapshot-1](bug-snapshot-1.md) and [snapshot-2](bug-snapshot-2.md).
 It also let a damaged request row fail every transaction of a reading process. Such a transaction now publishes no snapshot, and connections wait for it (`damaged_request_fails_no_write_that_does_not_read_it`).
 
-**Tests.** `tests::commit_timing` and `read::pending_downloads` in `qcf-client`. `watch_polls_while_another_process_commits` and `overdue_receipts_are_collected_while_a_commit_holds_the_profile` are expected to fail.
+**Tests.** `tests::commit_timing` and `read::pending_downloads` in `qcf-client`. `overdue_receipts_are_collected_while_a_commit_holds_the_profile` is expected to fail.
+
+## Polls no longer wait for another process
+
+The snapshots above are gone. Every read now [ignores a held lock](profile-locks.md), and the manifest proves that it saw one commit. The wrong guess in the table above was that a second connection must obey SQLite's lock.
+That closes the first item of "Still open", and the collection's wait for another process's commit. A collection that must write first still waits; it ends with the separate mixes.
+
+`watch_polls_while_another_process_commits` was expected to fail, and now passes. `tests::locks` in `qcf-profile` covers opening and reading under a lock, and reads beside running commits.

@@ -1,11 +1,15 @@
-# third-4: in the text format, a locked profile counts as a watch's blocked output (open)
+# third-4: a locked profile counted as a watch's blocked output
 
-**Found by** a model-run test of the fix for [reclient-6](bug-reclient-6.md), on bb1d39d.
+**Found by** a model-run test or review.
 
-**How it shows.** A message is printed while another process holds the write lock for 8 s, and Ctrl-C follows. The watch exits with 1 and "the output is blocked". The next fetch lists the message again, and nothing is lost.
+**How it showed.** A message was printed while another process held the write lock, and Ctrl-C followed. The watch exited with 1 and "the output is blocked".
 
-**Cause.** `print_event` calls `confirm_messages`, whose write waits for the lock within the 5 s for a blocked output. `read_lock` does not cover it.
+**Cause.** The timeout for the output covered the whole printer thread, with its write that confirms a message.
 
-**Why it is open.** No fix was tried before the release. Unlike reclient-6's read, this write cannot be skipped after the stop.
+**Fix.** A confirmation waits half a second for the lock, and is then [deferred](profile-locks.md). Only a write to the output itself [can time out](bug-third-8.md).
 
-**Test.** `stopped_text_watch_does_not_take_a_locked_profile_for_a_blocked_output` is expected to fail.
+**Set aside.** Skipping the confirmation would list the message twice.
+
+**Cost.** None.
+
+**Tests.** `stopped_text_watch_does_not_take_a_locked_profile_for_a_blocked_output` in `end_to_end`, and `confirmation_during_a_lock_keeps_the_message_from_the_next_fetch` in `qcf-client`.

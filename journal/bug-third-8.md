@@ -1,11 +1,15 @@
-# third-8: `qcf watch --json` with a blocked standard output ignores SIGTERM and SIGINT (open)
+# third-8: `qcf watch --json` with a blocked standard output ignored SIGTERM and SIGINT
 
-**Found by** a model-run test of the fix for [client-5](bug-client-5.md), on bb1d39d. 95351c0 has it too.
+**Found by** a model-run test or review.
 
-**How it shows.** Standard output is a full pipe. After a signal the watch stops fetching, but runs until SIGKILL. The next fetch lists its messages, so nothing is lost.
+**How it showed.** Standard output was a full pipe. After a signal the watch stopped fetching, but ran until SIGKILL.
 
-**Cause**, by reading. `OUTPUT_TIMEOUT` covers only the printer thread. The final JSON object is written after `run` has returned, without a timeout, and the signal handlers stay installed.
+**Cause.** Only the watch's printer thread had a timeout. The final report of every command was written without one, while the signal handlers stayed installed.
 
-**Why it is open.** No fix was tried before the release. That write is shared by every command.
+**Fix.** Every line for standard output or standard error is written in chunks, each after a `poll`. After a handled signal, a stream that takes nothing for 5 s fails the write. The watch's own timeout is gone.
 
-**Test.** `json_watch_with_a_blocked_output_ends_after_a_signal` is expected to fail.
+**Set aside.** A thread that ends the process 5 s after the signal would cut off a slow reader, and lose the exit code of a send.
+
+**Cost.** One `poll` for each 4 KiB. A terminal that accepts only part of a chunk can still block. Progress lines and logs are written as before.
+
+**Tests.** `json_watch_with_a_blocked_output_ends_after_a_signal` in `end_to_end`.

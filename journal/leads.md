@@ -169,14 +169,12 @@ All are from reading, or were seen once.
 - A server's resident memory grew by 2 to 4.6 MB over 8,500 blocks of sends and registrations. A power loss can leave `.qcf-*` files in the key directory.
 - In one of two runs with 16 servers on an overloaded host, reads stayed slow for 25 s after a partition of 4 s.
 - At 16 kbit/s, half the promised rate, a proof of 200 kB failed once with the fix of reload-2 and registered once without it.
-- A restore that never finishes keeps a closed request's secrets.
 - A running `qcf watch` does not reload a replaced network file.
 - With overloaded relays, the health summary and a watch may still blame the device, and a `MixError::NoRelay` always advises checking the connection.
 - `ceremony join` refuses a founding that only 0.2.0 accepts. `relay --init` prints the key of a damaged file. A lost `network_file` is not restored from a damaged `keys/network.toml`.
 - `server run` and `qcf mix` rely on the service manager to disable core dumps.
 - 1 of 70 exports beside a slowed 0.2.0 server wrote the previous epoch after the fix of signer-5. That server was probably behind.
 - The draft of a reply to a request of over 30 days is still offered for sending. A wipe in the last second of `qcf register`'s wait can still get the advice to repeat it.
-- If a profile is wiped and created again while `qcf send` or `qcf restore` waits for its first input, the command uses the new one, which may have no proxy.
 - A `server init` that fails after it has created the operator key does not warn of the new key. `--add` with every desk removed can be refused with "list fewer desks".
 - A relay at `max_connections` gets the advice to check the connection. A relay ignores its state file after one failed `stat`.
 - At epoch 0 without `network_file`, `server check` says "no share yet". On btrfs on an overloaded host, recovery from a full disk and a power loss took 34 s.

@@ -13,6 +13,7 @@ use serde_json::json;
 use crate::{
     commands::Command,
     outcome::{CommandError, CommandResult, Format, Report, print_result},
+    paths::add_home_expansion,
 };
 
 const EXIT_CODE_HELP: &str = "\
@@ -46,7 +47,7 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
 /// Runs a command and returns its result unprinted. `arguments` excludes the program name, and no
 /// option comes from the environment.
 pub(crate) fn run_captured(arguments: Vec<OsString>, format: Format) -> CommandResult {
-    let parser = remove_variables(Cli::command()).no_binary_name(true);
+    let parser = remove_variables(add_home_expansion(Cli::command())).no_binary_name(true);
     Cli::from_arg_matches(&parser.try_get_matches_from(arguments)?)?.command.run(format)
 }
 
@@ -57,7 +58,8 @@ pub fn run_parser<P: Parser, F: FnOnce() -> CommandResult>(
     select_command: impl FnOnce(P) -> (Format, F),
 ) -> ExitCode {
     let arguments: Vec<OsString> = arguments.into_iter().collect();
-    let parsed = match P::try_parse_from(&arguments) {
+    let matches = add_home_expansion(P::command()).try_get_matches_from(&arguments);
+    let parsed = match matches.and_then(|mut matches| P::from_arg_matches_mut(&mut matches)) {
         Ok(parsed) => parsed,
         Err(error) => return print_parser_message(&error, has_json_flag(&arguments)),
     };

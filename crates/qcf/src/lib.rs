@@ -16,6 +16,8 @@ pub mod logging;
 #[cfg(feature = "operator")]
 mod operator;
 pub mod outcome;
+mod output;
+mod paths;
 pub mod progress;
 mod prompt;
 pub mod runtime;

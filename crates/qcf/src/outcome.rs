@@ -1,15 +1,12 @@
 //! What a command returns, and the only code that writes it to standard output.
 
-use std::{
-    fmt::Display,
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::{fmt::Display, io, process::ExitCode};
 
 use serde::Serialize;
 use serde_json::json;
 
 use crate::{
+    output::{write_stderr, write_stdout},
     prompt::discard_unread_input,
     terminal::{escape_json, escape_text},
 };
@@ -167,7 +164,7 @@ pub fn print_line(format: Format, text: &str) {
 /// Like [`print_line`], and fails if standard output does not take the line.
 pub fn write_line(format: Format, text: &str) -> io::Result<()> {
     match format {
-        Format::Text => writeln!(io::stdout(), "{}", escape_text(text))?,
+        Format::Text => write_stdout(&escape_text(text))?,
         Format::Json => print_diagnostic(text),
     }
     Ok(())
@@ -175,7 +172,7 @@ pub fn write_line(format: Format, text: &str) -> io::Result<()> {
 
 /// Prints a line to standard error.
 pub fn print_diagnostic(text: &str) {
-    drop(writeln!(io::stderr(), "{}", escape_text(text)));
+    drop(write_stderr(&escape_text(text)));
 }
 
 pub fn print_warning(text: impl Display) {
@@ -195,7 +192,7 @@ pub fn print_result(result: CommandResult, format: Format) -> ExitCode {
         Format::Json => escape_json(&report.json),
         Format::Text => escape_text(report.text.trim_end_matches('\n')),
     };
-    let written = if output.is_empty() { Ok(()) } else { writeln!(io::stdout(), "{output}") };
+    let written = if output.is_empty() { Ok(()) } else { write_stdout(&output) };
     if let (Ok(()), Some(on_written)) = (&written, report.on_written) {
         on_written();
     }

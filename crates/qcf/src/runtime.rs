@@ -3,7 +3,7 @@
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, Ordering},
     },
     time::UNIX_EPOCH,
@@ -14,6 +14,9 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::outcome::CommandError;
+
+/// Is set by SIGINT and SIGTERM, once the command handles them.
+static TERMINATION_FLAG: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// Runs `future` on a new multi-threaded runtime, without waiting for its background tasks.
 pub fn block_on<T>(
@@ -29,6 +32,7 @@ pub fn block_on<T>(
 pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    register_flag(&TERMINATION_FLAG)?;
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
@@ -43,9 +47,8 @@ pub struct Interrupt(Arc<AtomicBool>);
 impl Interrupt {
     pub fn install() -> io::Result<Self> {
         let flag = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register(signal, flag.clone())?;
-        }
+        register_flag(&flag)?;
+        register_flag(&TERMINATION_FLAG)?;
         Ok(Self(flag))
     }
 
@@ -54,6 +57,17 @@ impl Interrupt {
         anyhow::ensure!(!self.0.load(Ordering::Relaxed), "interrupted by a signal");
         Ok(())
     }
+}
+
+/// Returns whether the command has handled a SIGINT or SIGTERM.
+pub(crate) fn has_termination_signal() -> bool {
+    TERMINATION_FLAG.load(Ordering::Relaxed)
+}
+
+fn register_flag(flag: &Arc<AtomicBool>) -> io::Result<()> {
+    [SIGINT, SIGTERM]
+        .into_iter()
+        .try_for_each(|signal| signal_hook::flag::register(signal, flag.clone()).map(drop))
 }
 
 /// Returns the local clock in Unix milliseconds, or 0 if it is set before 1970.

@@ -13,6 +13,8 @@ use qcf_protocol::{Address, Digest, Network, backup::BackupKey};
 use zeroize::ZeroizeOnDrop;
 
 pub(crate) use self::restore::RestoredRequest;
+#[cfg(test)]
+pub(crate) use self::scan::BackupScan;
 pub use self::{
     restore::RestoreReport,
     words::{Codename, CodenameError},

@@ -16,7 +16,10 @@ use qcf_protocol::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use super::{Codename, SavedBackup, StoredCodename, scan::ScanResult};
+use super::{
+    Codename, SavedBackup, StoredCodename,
+    scan::{ScanResult, is_redacted},
+};
 use crate::{
     Client, Error, Freshness, Mailbox, OutboxEntry, Profile, ProfileError, WarningCause,
     blocking::run_blocking,
@@ -128,7 +131,7 @@ impl Transaction<'_> {
             let key = BackupKey::derive(&stored.seed, recipient);
             self.open_mailboxes(&key, &backups, recipient, network, time_ms)?;
         }
-        self.put(&scan)?;
+        self.store_scan(scan.clone())?;
         let (mut request_ids, mut closed_id) = (Vec::new(), None);
         for id in backups.iter().map(|backup| backup.id) {
             if !self.is_decoy(Mailbox::Reply(id))? {
@@ -142,7 +145,7 @@ impl Transaction<'_> {
                 closed_id = Some(id);
             }
         }
-        // That request stays closed, so no later closing would erase this copy of its secrets.
+        // That request stays closed, so no later closing would erase the scan.
         if let Some(id) = closed_id.filter(|_| is_finished) {
             self.erase_scans_of_request(&id)?;
         }
@@ -173,7 +176,9 @@ impl Transaction<'_> {
         let mut restored_ids = Vec::new();
         for (index, backup) in backups.iter().chain(decoys).enumerate() {
             let Some(key) = backup.restore_key(network, recipient, expiry_s) else { continue };
-            if self.get::<OutboxEntry>(&backup.id)?.is_some() {
+            if self.get::<OutboxEntry>(&backup.id)?.is_some()
+                || (index < backups.len() && is_redacted(backup))
+            {
                 continue;
             }
             if index < backups.len() {

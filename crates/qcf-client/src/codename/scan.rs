@@ -13,9 +13,9 @@ use tokio::{sync::oneshot, time::timeout};
 
 use super::repeat::RepeatLimit;
 use crate::{
-    Client, Error, Freshness,
+    Client, Error, Freshness, OutboxEntry,
     core::{FetchEvent, FetchPlan, Fetched, Traffic},
-    profile::{Entry, StorageResult, Transaction},
+    profile::{Entry, OpenRequest, StorageResult, Transaction},
 };
 
 /// A scan keeps the newest this many requests. Only a holder of the codename can add one.
@@ -27,7 +27,7 @@ const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What has been found before `cursors`.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct BackupScan {
+pub(crate) struct BackupScan {
     /// The hash that selects the mailbox.
     id: Digest,
     cursors: BTreeMap<u32, u64>,
@@ -179,14 +179,36 @@ impl Client {
                 // The restore's last write reports a failing disk.
                 let _ = self
                     .profile
-                    .run_blocking(move |it| it.write_repeatable(|it| it.put(&scan)))
+                    .run_blocking(move |it| it.write_repeatable(|it| it.store_scan(scan)))
                     .await;
             }
         }
     }
 }
 
+/// Returns whether [`Transaction::store_scan`] has left only the id and the times of `backup`.
+pub(super) fn is_redacted(backup: &RequestBackup) -> bool {
+    qcf_profile::encode(&backup.token).iter().all(|byte| *byte == 0)
+}
+
 impl Transaction<'_> {
+    /// Stores `scan` without the secrets and notes of the profile's closed requests, which no restore reopens.
+    pub(super) fn store_scan(&self, mut scan: BackupScan) -> StorageResult<()> {
+        for (backup, note) in &mut scan.backups {
+            let has_entry = self.get::<OutboxEntry>(&backup.id)?.is_some();
+            if has_entry && self.get::<OpenRequest>(&backup.id)?.is_none() {
+                let mut redacted = RequestBackup::deserialize_reader(&mut std::io::repeat(0))?;
+                (redacted.id, redacted.period, redacted.expiry_s) =
+                    (backup.id, backup.period, backup.expiry_s);
+                (*backup, *note) = (redacted, String::new());
+            } else if is_redacted(backup) {
+                // The entry was deleted during this restore, so the next one must find its secrets again.
+                return self.delete::<BackupScan>(&scan.id).map(drop);
+            }
+        }
+        self.put(&scan)
+    }
+
     /// Erases the scans that hold a copy of the secrets of `request_id`.
     pub(crate) fn erase_scans_of_request(&self, request_id: &Digest) -> StorageResult<()> {
         self.erase_scans(|scan| scan.has_backup(request_id))

@@ -130,6 +130,36 @@ async fn restore_keeps_no_secrets_of_a_closed_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn killed_restore_keeps_no_secrets_of_a_closed_request_and_continues() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    let id = pair.send_requests(1).await[0];
+    for mailbox in 0..2 {
+        pair.simulation.add_invalid_records(LogId { period: 0, mailbox }, RECORD_COUNT);
+    }
+    pair.advance_to(1, 5 * DAY_MS);
+    pair.ada.fetch_fresh().await;
+    pair.simulation.lock().bytes_per_s = Some(20_000);
+    let (address, profile) = (get_bob(), pair.ada.get_profile());
+    assert!(
+        timeout(Duration::from_secs(45), pair.ada.restore_requests(&address, &codename))
+            .await
+            .is_err()
+    );
+    let scans = profile.read(|it| it.list::<crate::codename::BackupScan>()).unwrap();
+    let [backup] = &scans[0].list_backups()[..] else { panic!("the scan has found no backup") };
+    let secrets = borsh::to_vec(backup).unwrap().split_off(size_of::<(Digest, u32, u32)>());
+    assert!(
+        backup.note.is_empty() && secrets.iter().all(|byte| *byte == 0),
+        "the scan holds the closed request's secrets"
+    );
+    pair.simulation.lock().clear_downlink();
+    let report =
+        timeout(Duration::from_secs(45), pair.ada.restore_requests(&address, &codename)).await;
+    assert_eq!(report.expect("the search started again").unwrap().request_ids, [id]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_new_profile_adopts_a_codename() {
     let pair = Pair::new();
     let codename = pair.ada.get_codename().await.unwrap();

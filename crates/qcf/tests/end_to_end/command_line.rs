@@ -110,3 +110,56 @@ fn imap_is_reached_only_through_the_proxy() {
     imap.set_nonblocking(true).unwrap();
     assert!(imap.accept().is_err());
 }
+
+#[test]
+fn unexpanded_tilde_names_the_home_directory_or_is_refused() {
+    let [home, work_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let create_command = |arguments: &[&str]| {
+        let mut command = QcfCommand::new(arguments).with_variable("HOME", home.path());
+        command.0.current_dir(&work_directory);
+        command
+    };
+    std::fs::write(home.path().join("secret"), "open sesame").unwrap();
+    let profile = qcf_client::Profile::open(home.path().join("source"), Some("open sesame"));
+    profile.unwrap().set_proxy_address(Some("127.0.0.1:9")).unwrap();
+    let with_options =
+        create_command(&["proxy", "--profile=~/source", "--passphrase-file", "~/secret"]);
+    let with_variables = create_command(&["proxy"])
+        .with_variable("QCF_PROFILE", "~/source")
+        .with_variable("QCF_PASSPHRASE_FILE", "~/secret");
+    for command in [with_options, with_variables] {
+        assert_eq!(command.run_json().expect_json(0)["socks5"], "127.0.0.1:9");
+    }
+    for arguments in [&["proxy", "--profile=~ada/source"][..], &["cluster", "status", "--dir=~ada"]]
+    {
+        create_command(arguments).run_json().expect_error(2, "unexpanded ~");
+    }
+    assert_eq!(std::fs::read_dir(&work_directory).unwrap().count(), 0);
+
+    create_command(&["proxy", "--profile=./~/source"]).run_json().expect_json(0);
+    create_command(&["proxy", "--profile=~/source"])
+        .run_json()
+        .expect_error(2, "directory named ~");
+}
+
+#[test]
+fn profile_that_is_wiped_and_created_again_during_a_wait_for_input_is_not_used() {
+    let directory = tempfile::tempdir().unwrap();
+    let [profile, pipe] = ["profile", "pipe"].map(|name| directory.path().join(name));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    qcf_client::Profile::open(&profile, None)
+        .unwrap()
+        .set_proxy_address(Some("127.0.0.1:9"))
+        .unwrap();
+    let command = QcfCommand::new(&["proxy"])
+        .with_option("--profile", &profile)
+        .with_option("--passphrase-file", &pipe);
+    let call = std::thread::spawn(|| command.run_json());
+    // This returns once the command has opened the pipe.
+    let mut writer = std::fs::File::create(&pipe).unwrap();
+    qcf_client::Profile::wipe(&profile).unwrap();
+    qcf_client::Profile::open(&profile, None).unwrap();
+    writer.write_all(b"open sesame").unwrap();
+    drop(writer);
+    call.join().unwrap().expect_error(1, "has been wiped");
+}

@@ -572,9 +572,7 @@ fn stopped_watch_does_not_take_a_locked_profile_for_a_blocked_output() {
     assert!(output.contains("exit code 0."), "{output}");
 }
 
-/// journal/bug-third-4.md
 #[test]
-#[should_panic(expected = "the lock counts as a blocked output")]
 fn stopped_text_watch_does_not_take_a_locked_profile_for_a_blocked_output() {
     let sleep_s = |duration_s| std::thread::sleep(std::time::Duration::from_secs(duration_s));
     let cluster = TestCluster::launch(4);
@@ -597,9 +595,7 @@ fn stopped_text_watch_does_not_take_a_locked_profile_for_a_blocked_output() {
     assert!(!output.contains("is blocked"), "the lock counts as a blocked output: {output}");
 }
 
-/// journal/bug-third-8.md
 #[test]
-#[should_panic(expected = "the watch ignores SIGTERM")]
 fn json_watch_with_a_blocked_output_ends_after_a_signal() {
     use std::{
         io::{BufRead, BufReader},

@@ -162,5 +162,8 @@ fn remove_expired_layouts(parameters: &mut Parameters, first_retained_period: u3
 
 fn parse_replacement(text: &str) -> Result<(usize, PathBuf)> {
     let (index, path) = text.split_once('=').context("expected INDEX=DESCRIPTOR")?;
-    Ok((index.trim().parse().context("INDEX is not a number")?, path.into()))
+    Ok((
+        index.trim().parse().context("INDEX is not a number")?,
+        crate::paths::expand_home(path.into())?,
+    ))
 }

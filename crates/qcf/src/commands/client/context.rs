@@ -3,12 +3,15 @@
 use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, anyhow};
-use clap::Args;
-use qcf_client::{Address, Client, Core, Error, Network, Profile, ProfileError, ProfileErrorKind};
+use clap::{Args, builder::TypedValueParser};
+use qcf_client::{
+    Address, Client, Core, DatabaseFile, Error, Network, Profile, ProfileError, ProfileErrorKind,
+};
 
 use super::{
     input::{
@@ -20,6 +23,7 @@ use super::{
 use crate::{
     commands::proxy::{ProxyArguments, read_proxy_variable, warn_of_ignored_proxy},
     outcome::{CommandError, Exit, OrBadInput, print_diagnostic, print_warning},
+    paths::create_path_parser,
 };
 
 const NETWORK_FILE_ERROR: &str = "cannot use the network file";
@@ -32,8 +36,8 @@ pub struct ProfileArguments {
     #[arg(long, env = "QCF_NETWORK", value_name = "FILE")]
     pub network: Option<PathBuf>,
     /// The directory for keys and messages; created if it does not exist
-    #[arg(long, env = "QCF_PROFILE", value_name = "DIR")]
-    profile: Option<PathBuf>,
+    #[arg(long, env = "QCF_PROFILE", value_name = "DIR", value_parser = create_path_parser().map(ProfileDirectory::new))]
+    profile: Option<ProfileDirectory>,
     /// Read the profile's passphrase from FILE [default: QCF_PASSPHRASE, or else a prompt]
     #[arg(long, env = "QCF_PASSPHRASE_FILE", value_name = "FILE")]
     passphrase_file: Option<PathBuf>,
@@ -53,6 +57,20 @@ pub struct ClientArguments {
     /// The number of threads that decrypt [default: one for each core]
     #[arg(long, env = "QCF_THREADS", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+}
+
+/// The directory of `--profile`, with the database that it held when the command started.
+#[derive(Clone)]
+struct ProfileDirectory {
+    path: PathBuf,
+    initial_file: Option<Arc<DatabaseFile>>,
+}
+
+impl ProfileDirectory {
+    fn new(path: PathBuf) -> Self {
+        // Opening the profile reports any error.
+        Self { initial_file: DatabaseFile::open(&path).ok().map(Arc::new), path }
+    }
 }
 
 impl ProfileArguments {
@@ -122,6 +140,7 @@ impl ProfileArguments {
             check_new_passphrase(passphrase)?;
         }
         let secret = passphrase.as_deref().map(String::as_str);
+        self.check_identity()?;
         let result = match has_existed {
             true => Profile::open_existing(directory, secret),
             false => Profile::open(directory, secret),
@@ -134,6 +153,7 @@ impl ProfileArguments {
             }
             result => result,
         };
+        self.check_identity()?;
         let profile = profile.map_err(convert_error)?;
         if passphrase.is_some() && !profile.has_passphrase() {
             print_warning("the profile is not encrypted; `qcf passphrase` encrypts it");
@@ -149,29 +169,32 @@ impl ProfileArguments {
         Ok(profile)
     }
 
-    /// Calls `read`, which may wait for input before the profile is opened. Fails if the profile is
-    /// wiped meanwhile, since the command would then connect without that profile's proxy.
+    /// Calls `read`, which may wait for input, and fails at once if the profile has been wiped meanwhile.
     pub fn read_input<T>(
         &self,
         read: impl FnOnce() -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
-        let existing_directory = self.profile.as_ref().filter(|path| Profile::exists(path));
         let input = read()?;
-        match existing_directory.filter(|path| !Profile::exists(path)) {
-            Some(directory) => Err(CommandError::new(
-                Exit::Failed,
-                anyhow!(
-                    "profile {}: it has been wiped or moved since the command started, so nothing was sent",
-                    directory.display()
-                ),
-            )),
-            None => Ok(input),
-        }
+        self.check_identity().map(|()| input)
+    }
+
+    /// Fails if the profile that the command found at its start is gone, even if there is a new one. The
+    /// command would otherwise connect without the proxy of the one that the user meant.
+    fn check_identity(&self) -> Result<(), CommandError> {
+        let Some(ProfileDirectory { path, initial_file: Some(file) }) = &self.profile else {
+            return Ok(());
+        };
+        file.check_identity()
+            .map_err(|kind| convert_error(ProfileError { directory: path.clone(), kind }))
+    }
+
+    fn find_directory(&self) -> Option<&Path> {
+        self.profile.as_ref().map(|directory| directory.path.as_path())
     }
 
     /// Call it before listing a profile: a mistyped directory would look like an empty one.
     pub fn warn_if_new(&self) {
-        if let Some(directory) = self.profile.as_ref().filter(|path| !Profile::exists(path)) {
+        if let Some(directory) = self.find_directory().filter(|path| !Profile::exists(path)) {
             print_warning(format!(
                 "{} held no profile, so it is new and empty",
                 directory.display()
@@ -181,9 +204,9 @@ impl ProfileArguments {
 
     pub fn get_directory(&self) -> Result<&Path, CommandError> {
         let directory =
-            self.profile.as_deref().context("no profile: pass --profile DIR or set QCF_PROFILE");
+            self.find_directory().context("no profile: pass --profile DIR or set QCF_PROFILE");
         let directory = directory.or_bad_input()?;
-        if directory.exists() && !directory.is_dir() {
+        if directory.metadata().is_ok_and(|metadata| !metadata.is_dir()) {
             return Err(CommandError::bad_input(anyhow!(
                 "profile {} is not a directory",
                 directory.display()
@@ -201,7 +224,7 @@ impl ClientArguments {
 
     fn create_core_with(&self, creates_profile: bool) -> Result<Core, CommandError> {
         let network = self.profile.load_network()?;
-        let directory = self.profile.profile.as_ref();
+        let directory = self.profile.find_directory();
         let has_profile = directory.is_some_and(|path| creates_profile || Profile::exists(path));
         let profile = match has_profile.then(|| self.profile.unlock_profile()).transpose() {
             // The command needs nothing from the profile.
@@ -214,6 +237,7 @@ impl ClientArguments {
             }
             result => result?,
         };
+        self.profile.check_identity()?;
         let proxy_address = self.select_proxy(profile.as_ref())?;
         let core = Core::with_standard_transport(network, proxy_address, self.get_round_trip());
         Ok(match (profile, directory) {

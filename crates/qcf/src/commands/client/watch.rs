@@ -12,14 +12,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use clap::Args;
 use qcf_client::{Completeness, Digest, Freshness, Listing, Mailbox, Message, Profile, WatchEvent};
 use serde::Serialize;
-use tokio::{
-    sync::{Mutex, oneshot},
-    time::timeout,
-};
+use tokio::sync::oneshot;
 
 use super::{
     completeness::{CompletenessJson, list_warnings},
@@ -39,8 +36,6 @@ use crate::{
 const MAX_QUEUED_EVENT_COUNT: usize = 4096;
 /// The final JSON object lists this many messages at most.
 const MAX_LISTED_MESSAGE_COUNT: usize = 100_000;
-/// The time for which a watch that has been stopped waits for a blocked output.
-const OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -64,8 +59,6 @@ struct WatchJson<'a> {
 struct Printer {
     format: Format,
     profile: Profile,
-    /// Held during a read of `profile`, and by the command once it has been stopped.
-    read_lock: Arc<Mutex<()>>,
     listing: Listing,
     /// The foreign registrations, as they were last read.
     notices: Vec<Message>,
@@ -91,11 +84,9 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let interval_s = arguments.interval_s;
     let (queue_event, mut events) = create_event_queue();
     let (end_sender, mut end_receiver) = oneshot::channel();
-    let read_lock = Arc::new(Mutex::new(()));
     let mut printer = Printer {
         format,
         profile: profile.clone(),
-        read_lock: read_lock.clone(),
         listing,
         notices,
         problems: BTreeMap::new(),
@@ -120,10 +111,8 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
             printed = &mut end_receiver => return Ok(printed?),
             () = termination => {}
         }
-        // A read may wait for another process's lock, which must not count as a blocked output.
-        let _guard = read_lock.lock().await;
-        let printed = timeout(OUTPUT_TIMEOUT, end_receiver).await;
-        Ok(printed.map_err(|_| anyhow!("the output is blocked"))??)
+        // After a signal, a write to a blocked output fails.
+        Ok(end_receiver.await?)
     })?;
 
     let printer = printed.context("cannot write to standard output")?;
@@ -215,9 +204,7 @@ impl Printer {
 
     fn print_completeness(&mut self, completeness: &Completeness) {
         // Another command may have listed a notice. The watch reports a profile that fails for good.
-        if let Ok(_guard) = self.read_lock.try_lock()
-            && let Ok(notices) = self.profile.list_foreign_registrations()
-        {
+        if let Ok(notices) = self.profile.list_foreign_registrations() {
             self.notices = notices;
         }
         let warnings = list_warnings(completeness, &self.notices);
