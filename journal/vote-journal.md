@@ -31,3 +31,17 @@ The engine already syncs its journal before a vote leaves, so the storage below 
 ## Cost
 
 Each write covers the whole journal. While views end without any finalization it grows by a few hundred bytes for each, so such an outage makes each write slower until the next final block.
+
+`strace -c` on the journal's thread of one of 4 idle servers, for 8 s and one run each, at a load of 45 on 32 cores:
+
+| Build | Views | Syncs | For each view |
+|---|---|---|---|
+| 0.3.0 | 44 | 308 | 7 |
+| Two copies | 41 | 246 | 6 |
+
+A vote waits for two syncs in place of one, and no view creates or removes a file. Block latency was not measured, and the view counts say nothing about it: the second build was a debug build. The commit before the change is 84d48077, and the one after is 09ada847.
+The time of the search for a flipped bit, which a start needs only if no copy is intact, was not measured either.
+
+## Tests
+
+The simulation runs the same order of writes, and a power loss destroys the copy that is being written. Seeds 77000 to 77099 passed both seeded tests, on this change before it was rebased onto the servers' mixing.
