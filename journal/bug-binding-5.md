@@ -1,16 +1,13 @@
-# binding-5: a send ignored Ctrl-C while it waited for the lock to store its draft
+# binding-5 and binding-6: a send that waited for the profile's lock lost its note, or blocked the app
 
-**Found by** a model-run test of the command line.
+**How it showed.** A send that was stopped while another process held the lock for over 3 s left no draft (binding-5). The bindings instead waited for that lock at a cancellation, on the app's main thread (binding-6).
 
-**How it showed.** While another process held the profile's write lock, `qcf send` ended 38 s after SIGINT, with exit code 1.
+**Cause.** The note was only in memory until the send had the lock.
 
-**Cause.** `send_with_options` awaited `claim_draft` without `stop`. After that lock timeout, the command waited for a second one to keep the note.
+**Fix.** A send or an edit tries the lock once. If it is held, the note goes to a deferred file, which needs no lock, and only then does the call wait. The next transaction of any process applies the file by the rules of `save_edit`. That wait can therefore be cancelled at once.
 
-**Fix.** A stopped send waits 3 s more for its draft. It then returns as refused with `is_draft_stored` false, and the command says that the note may not be kept.
+**Not chosen.** Deferring only at a cancellation loses the note to a kill. A longer timeout only moves the limit.
 
-**Set aside.** Ending with no wait: a signal during an ordinary commit would lose the typed note.
+**Cost.** Two more syncs for a send that finds the lock held.
 
-**Cost.** A signal loses a new note if the profile stays busy for 3 s; before, a lock had to last 40 s. `draft_id` is null in that result. This is open, since a refused send should leave a draft.
-
-**Test.** `tests::mixes::stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft` in `qcf-client`.
-`stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s` is expected to fail, for the cost.
+**Test.** `stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s`, which was expected to fail.

@@ -47,6 +47,12 @@ pub fn create_draft(recipient: Recipient, note: String) -> Draft {
     Draft { id: qcf_client::Draft::generate_id().to_string(), recipient, note, is_sending: false }
 }
 
+/// Identifies the recipient and the note of `draft`, for `save_edit`.
+#[uniffi::export]
+pub fn get_draft_version(draft: Draft) -> Result<String> {
+    Ok(qcf_client::Draft::try_from(draft)?.get_version().to_string())
+}
+
 #[uniffi::export]
 impl Client {
     /// Stores `draft`, valid or not, in place of the one with its id. Fails if that one is being
@@ -57,6 +63,30 @@ impl Client {
             _ => Err(QcfError::from_argument("draft", "it is being sent, was sent or was deleted")),
         })
         .await
+    }
+
+    /// Like `save_draft`, for an app with several editors. `expected_version` is `get_draft_version` of the
+    /// text from which the edit started. Returns the id of the draft that holds the text, which is a new
+    /// one if another editor has changed, sent or deleted `draft`, or nothing if no new text was left to keep.
+    pub async fn save_edit(
+        &self,
+        draft: Draft,
+        expected_version: String,
+    ) -> Result<Option<String>> {
+        let (draft, version) = (qcf_client::Draft::try_from(draft)?, parse_id(&expected_version)?);
+        self.run_offline(move |profile| {
+            let conflict = profile.save_edit(&draft, Some(version))?;
+            Ok(conflict.map_or(Some(draft.id), |it| it.copy_id).map(|id| id.to_string()))
+        })
+        .await
+    }
+
+    /// Returns the draft that sends the note of a refused or unresolvable outbox entry again. Every caller
+    /// gets the same id, so the note is resent once. Offer `search_unknown_records` first.
+    pub async fn begin_resend(&self, entry_id: String) -> Result<Draft> {
+        let draft =
+            self.run_offline(move |profile| Ok(profile.begin_resend(&parse_id(&entry_id)?)?));
+        Ok(convert_draft((draft.await?, false)))
     }
 
     /// Returns the drafts, oldest first. A send that was refused or cancelled before it had an

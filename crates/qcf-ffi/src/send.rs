@@ -196,8 +196,11 @@ impl Client {
     /// The profile has `draft` by the time that any cancellation takes effect.
     async fn run_send(&self, draft: qcf_client::Draft, options: SendOptions) -> Result<SendReport> {
         let report = self.run(|client| async move {
-            let claimed = tokio::task::block_in_place(|| client.claim_draft(draft))?;
-            Ok(client.send_claimed_draft(claimed, &options, pending()).await?)
+            // A cancellation waits for this step, so it must not wait for the profile's lock.
+            Ok(match tokio::task::block_in_place(|| client.try_claim_draft(&draft, &options))? {
+                Some(claimed) => client.send_claimed_draft(claimed, &options, pending()).await?,
+                None => client.send_with_options(&draft, &options, pending()).await?,
+            })
         });
         Ok(SendReport::new(report.await?, &self.get_network()))
     }

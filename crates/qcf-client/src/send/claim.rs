@@ -1,19 +1,14 @@
 //! The first step of a send, which stores the draft and makes this call its only sender.
 
-use std::{pin::pin, time::Duration};
+use std::pin::pin;
 
-use futures::future::maybe_done;
-use qcf_protocol::Address;
-use tokio::{sync::oneshot, time::sleep};
+use qcf_protocol::{Address, Digest};
 
 use super::{
-    Draft, DraftStatus, Recipient, SendOptions, SendReport, attempt::SendAttempt,
-    content::CheckedDraft, delivery::Delivery,
+    Draft, Recipient, SendOptions, SendReport, attempt::SendAttempt, content::CheckedDraft,
+    delivery::Delivery,
 };
-use crate::{Client, Error};
-
-/// How long a stopped send still waits to store its draft, which may be the only copy of the note.
-const STOPPED_CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::{Client, Error, Profile, ProfileError, ProfileErrorKind, blocking::run_blocking};
 
 /// A stored draft that no other call can send. Dropping it leaves the draft unsent.
 pub struct ClaimedDraft {
@@ -32,52 +27,62 @@ impl Client {
         options: &SendOptions,
         stop: impl Future<Output = ()>,
     ) -> Result<SendReport, Error> {
-        let (client, owned_draft) = (self.clone(), draft.clone());
-        let expected_version = options.expected_version;
-        let (status_sender, status) = oneshot::channel();
-        let claim = crate::blocking::run_blocking(move || {
-            // A read does not wait for a writer that has not begun its commit.
-            let _ = status_sender.send(client.profile.get_draft_status(&owned_draft.id));
-            client.claim_unchanged_draft(owned_draft, expected_version)
-        });
-        let mut stop = pin!(maybe_done(stop));
-        let claim_timeout = async {
-            stop.as_mut().await;
-            sleep(STOPPED_CLAIM_TIMEOUT).await;
-        };
-        let claimed = tokio::select! {
+        let (client, owned_draft, owned_options) = (self.clone(), draft.clone(), options.clone());
+        let first_claim =
+            run_blocking(move || client.try_claim_draft(&owned_draft, &owned_options));
+        if let Some(claimed) = first_claim.await? {
+            return self.send_claimed_draft(claimed, options, stop).await;
+        }
+        let (client, owned_draft, version) =
+            (self.clone(), draft.clone(), options.expected_version);
+        let (profile, _cancellation) = self.profile.with_lock_cancellation();
+        let claim = run_blocking(move || client.claim_draft_in(&profile, owned_draft, version));
+        let mut stop = pin!(stop);
+        tokio::select! {
             biased;
-            claimed = claim => claimed?,
-            () = claim_timeout => {
-                match status.await.expect("the claim sends the status first")? {
-                    None | Some(DraftStatus::Unsent(_)) => {}
-                    Some(status) => return Err(status.into_send_error().into()),
-                }
+            () = &mut stop => {
                 let address = match &draft.recipient {
                     Recipient::Address { address, .. } => Address::parse(address).ok(),
                     Recipient::SenderOf { .. } => None,
                 };
-                let report = Delivery::new(self, options.clone(), draft.id, address).report;
-                return Ok(SendReport { is_draft_stored: false, ..report });
+                Ok(Delivery::new(self, options.clone(), draft.id, address).report)
             }
-        };
-        self.send_claimed_draft(claimed, options, stop).await
+            claimed = claim => self.send_claimed_draft(claimed?, options, stop).await,
+        }
     }
 
-    /// Stores `draft` as being sent, and blocks on the disk. A caller whose future may be dropped at
-    /// once takes this first step of a send by itself, so that the profile has the note.
+    /// Stores `draft` as being sent. It blocks on the disk, and on the profile's lock.
     pub fn claim_draft(&self, draft: Draft) -> Result<ClaimedDraft, Error> {
-        self.claim_unchanged_draft(draft, None)
+        self.claim_draft_in(&self.profile, draft, None)
     }
 
-    /// See [`SendOptions::with_expected_version`].
-    fn claim_unchanged_draft(
+    /// Like [`Self::claim_draft`], but if another call has the lock, it only puts the note on disk and
+    /// returns `None`. A caller whose future may be dropped at once takes this step of a send by itself.
+    pub fn try_claim_draft(
         &self,
+        draft: &Draft,
+        options: &SendOptions,
+    ) -> Result<Option<ClaimedDraft>, Error> {
+        let version = options.expected_version;
+        match self.claim_draft_in(&self.profile.without_lock_wait(), draft.clone(), version) {
+            Err(Error::Profile(ProfileError { kind: ProfileErrorKind::Locked, .. })) => {}
+            result => return result.map(Some),
+        }
+        match self.profile.read(|transaction| transaction.find_conflict(draft, version))? {
+            Some(conflict) => Err(conflict.cause.into()),
+            None => Ok(self.profile.defer_edit(draft, version).map(|()| None)?),
+        }
+    }
+
+    /// `profile` is a handle of this client's profile, and decides how long to wait for the lock.
+    fn claim_draft_in(
+        &self,
+        profile: &Profile,
         draft: Draft,
-        expected_version: Option<qcf_protocol::Digest>,
+        expected_version: Option<Digest>,
     ) -> Result<ClaimedDraft, Error> {
         // One transaction, so that a later deletion of the request which `draft` answers cancels it.
-        let (checked_draft, attempt) = self.profile.write(|transaction| {
+        let (checked_draft, attempt) = profile.write(|transaction| {
             transaction.check_proxy(&self.core)?;
             if let Some(conflict) = transaction.find_conflict(&draft, expected_version)? {
                 return Ok(Err(conflict.cause));

@@ -9,7 +9,7 @@ use qcf_protocol::Digest;
 
 use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft};
 use crate::{
-    Error, InputError, Profile, ProfileError,
+    Error, InputError, Profile, ProfileError, ProfileErrorKind,
     profile::{Entry, StorageResult, Transaction},
 };
 
@@ -67,12 +67,26 @@ impl Draft {
 impl Profile {
     /// Stores `draft` if its id is new, or is unsent with `expected_version`. `None` expects any version.
     /// Otherwise it returns the conflict, and keeps what the editor has added as another draft.
+    ///
+    /// The text is on disk before any wait for the lock, so [`ProfileErrorKind::Locked`] only delays it.
     pub fn save_edit(
         &self,
         draft: &Draft,
         expected_version: Option<Digest>,
     ) -> Result<Option<DraftConflict>, ProfileError> {
-        self.write(|transaction| transaction.save_edit(draft, expected_version))
+        let save_edit = |transaction: &Transaction| transaction.save_edit(draft, expected_version);
+        match self.without_lock_wait().write(save_edit) {
+            Err(ProfileError { kind: ProfileErrorKind::Locked, .. }) => {
+                self.defer_edit(draft, expected_version)?;
+                self.write(save_edit)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns a handle whose writes fail at once if another call has the lock.
+    pub(super) fn without_lock_wait(&self) -> Self {
+        self.with_lock_cancellation().0
     }
 
     /// Returns the id of a draft without a record that has the recipient and the note of `draft`.

@@ -55,7 +55,7 @@ pub struct SendReport {
     pub outcome: Outcome,
     /// The id under which the profile keeps the note, and sends it again after a refusal.
     pub draft_id: Digest,
-    /// False if the send was stopped while it waited for the profile, which may then lack the note.
+    /// Always true: the note is on disk before a send waits for the profile's lock.
     pub is_draft_stored: bool,
     /// The record's id and log. `None` if the send was refused before it had an outbox entry.
     pub id: Option<Digest>,

@@ -73,12 +73,14 @@ fn deferred_draft_overwrites_no_text_and_revives_no_deleted_draft() {
     let [new, same, edited, deleted] =
         ["new", "same", "stored", "deleted"].map(|note| Draft::new(recipient.clone(), note));
     for draft in [&same, &edited, &deleted] {
-        profile.defer_draft(draft).unwrap();
+        profile.defer_edit(draft, None).unwrap();
     }
     profile.delete(&deleted.id).unwrap();
     let edited = Draft { note: "edited".into(), ..edited };
     for draft in [&new, &same, &edited, &edited, &deleted] {
-        profile.defer_draft(draft).unwrap();
+        // The edit started from a version that another editor has replaced.
+        let base = if *draft == edited { &new } else { draft };
+        profile.defer_edit(draft, Some(base.get_version())).unwrap();
     }
     let drafts = Profile::open(&directory, None).unwrap().list_drafts().unwrap();
     assert_eq!(

@@ -215,7 +215,7 @@ async fn stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft() {
     assert!(futures::poll!(&mut send).is_pending());
     advance(Duration::from_secs(4)).await;
     let report = send.await.unwrap();
-    assert!(matches!(report.outcome, Outcome::Refused(_)) && !report.is_draft_stored);
+    assert!(matches!(report.outcome, Outcome::Refused(_)) && report.is_draft_stored);
 
     drop(lock_sender);
     let draft = create_draft("other note");
@@ -227,7 +227,6 @@ async fn stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft() {
 
 /// journal/bug-binding-5.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the stopped send left no draft")]
 async fn stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s() {
     let simulation = Simulation::new(4);
     let (user, draft, options) =
@@ -240,14 +239,12 @@ async fn stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s() {
     let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
     assert!(futures::poll!(&mut send).is_pending());
     advance(Duration::from_secs(4)).await;
-    // The send sees its timeout before the lock is released.
-    let early_result = futures::poll!(&mut send);
+    assert!(matches!(send.await.unwrap().outcome, Outcome::Refused(_)));
     drop(lock_sender);
-    let result = match early_result {
-        std::task::Poll::Ready(result) => result,
-        std::task::Poll::Pending => send.await,
-    };
-    assert!(result.unwrap().is_draft_stored, "the stopped send left no draft");
+    // A write waits until the lock is released.
+    user.get_profile().write(|_| Ok(())).unwrap();
+    let drafts = user.get_profile().list_drafts().unwrap();
+    assert_eq!(drafts, std::slice::from_ref(&draft), "the stopped send left no draft");
 }
 
 #[tokio::test(start_paused = true)]

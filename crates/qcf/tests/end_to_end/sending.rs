@@ -366,3 +366,24 @@ fn wipe_counts_the_note_of_a_refused_entry() {
     ui.get("profile").expect(200, "That includes 1 unsent draft.");
     ui.post("wipe", "").expect(422, "Nothing was wiped");
 }
+
+/// journal/bug-advice-1.md
+#[test]
+fn stopped_temporary_send_gets_one_instruction() {
+    use std::{
+        io::{BufRead, BufReader},
+        process::{Command, Stdio},
+    };
+    let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
+    let source = cluster.create_client("source");
+    let mut send = source.build_command(&["send", REPORTER, "--note", "tip", "--temporary"]).0;
+    let mut send = send.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(send.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("Accepted.")));
+    let script = format!("kill -TERM {}", send.id());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    let stderr = String::from_iter(lines);
+    let stdout = String::from_utf8(send.wait_with_output().unwrap().stdout).unwrap();
+    assert!(stdout.contains("Do not send it again"), "{stdout}");
+    assert!(!stderr.contains("send the note again"), "{stderr}");
+}

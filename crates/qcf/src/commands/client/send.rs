@@ -9,7 +9,8 @@ use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{
     Address, BackupStatus, Client, Digest, Draft, DraftConflict, DraftStatus, InputError, Outcome,
-    Profile, ProfileError, Recipient, SendOptions, SendProgress, SendReport, SendStatus,
+    Profile, ProfileError, ProfileErrorKind, Recipient, SendOptions, SendProgress, SendReport,
+    SendStatus,
     core::UnknownCause,
     explanation::{NO_RECEIPT_TEXT, describe_accepted, describe_outcome, describe_refusal},
 };
@@ -235,6 +236,7 @@ fn find_draft(profile: &Profile, prefix: &str) -> Result<DraftEdit, CommandError
 fn keep_draft_after(error: CommandError, profile: &Profile, mut edit: DraftEdit) -> CommandError {
     let id = match edit.store_in(profile) {
         Ok(None) if edit.is_storable(profile) => edit.draft.id,
+        Err(ProfileError { kind: ProfileErrorKind::Locked, .. }) => edit.draft.id,
         Ok(Some(DraftConflict { copy_id: Some(copy_id), .. })) => copy_id,
         _ => return error,
     };
@@ -363,10 +365,12 @@ impl CommonArguments {
             // The record is saved, and a failure code would make a script send it again.
             print_warning(format!("{error:#}; `qcf receipt export` writes it from the outbox"));
         }
-        if report.is_backed_up == Some(false) {
+        // For an accepted send of a temporary profile, the result has the one instruction.
+        let is_only_accepted = report.is_accepted && matches!(report.outcome, Outcome::Unknown(_));
+        if report.is_backed_up == Some(false) && !(is_temporary && is_only_accepted) {
             print_warning(match (is_temporary, report.backup_status) {
                 (true, _) => {
-                    "the request's backup has no receipt; if `qcf restore` does not find it in an hour, send the note again"
+                    "the request's backup has no receipt; send the note again only if `qcf restore` never finds it"
                 }
                 (false, Some(BackupStatus::Accepted)) => {
                     "the request's backup has no receipt yet; `qcf outbox` or `qcf codename` collects it"
@@ -458,10 +462,6 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         Outcome::Refused(refusal) if codename.is_some() => format!(
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
             describe_refusal(refusal)
-        ),
-        Outcome::Refused(refusal) if !report.is_draft_stored => format!(
-            "Refused. The profile was busy, so the note may not be kept as a draft.\nCause: {refusal}.\n\
-             Nothing has left this device, so it is safe to repeat the command."
         ),
         Outcome::Unknown(_) if codename.is_some() && report.is_accepted && signers.is_some() => {
             format!("Accepted for {recipient}.\n{} You get no receipt.", describe_outcome(report))
