@@ -4,4 +4,4 @@
 
 **Fix.** A temporary send that is accepted together with its backup prints no warning, so "Do not send it again" is its one instruction. In the other cases the warning has the only one.
 
-**Test.** `stopped_temporary_send_gets_one_instruction`.
+**Test.** `stopped_temporary_send_gets_one_instruction`; it was not run without the fix.
