@@ -184,7 +184,8 @@ impl ChangeFile {
         options: JoinOptions,
     ) -> Result<Linger, Error> {
         // A new server may hold only the keys of a founding that failed.
-        if keys.get_vote_directory().exists() {
+        let vote_directory = keys.get_vote_directory();
+        if vote_directory.try_exists().map_err(Error::wrap_io(&vote_directory))? {
             keys.check_network(trusted)?;
         }
         let mut trusted = trusted.clone();

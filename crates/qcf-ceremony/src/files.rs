@@ -8,6 +8,7 @@ use std::{
 };
 
 use qcf_crypto::ed25519;
+use qcf_io::files::PathKind;
 use qcf_io::files::{
     self, DurableFile, read_document, read_network_file, sync_parent, verify_network_file,
     write_atomically,
@@ -120,7 +121,10 @@ pub(crate) fn check_erasable(path: &Path, user_id: u32) -> Result<(), Error> {
         "it is on a read-only mount".into()
     } else if access(path, Access::WRITE_OK) == Err(Errno::PERM) {
         "it is immutable".into()
-    } else if path.is_symlink() && !metadata.is_dir() && !is_key_file(path) {
+    } else if path.try_is_symlink().map_err(Error::wrap_io(path))?
+        && !metadata.is_dir()
+        && !is_key_file(path)
+    {
         "it is a symbolic link, whose target would remain".into()
     } else if metadata.is_dir() {
         let mut entries = fs::read_dir(path).map_err(Error::wrap_io(path))?;

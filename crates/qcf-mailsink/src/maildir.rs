@@ -8,6 +8,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
+use qcf_io::files::PathKind;
 use qcf_mail::read::get_maildir_path;
 use qcf_protocol::address::Address;
 
@@ -26,7 +27,7 @@ impl MaildirWriter {
     pub(crate) fn store(&self, recipient: &Address, message: &[u8]) -> io::Result<()> {
         let maildir = get_maildir_path(&self.root, recipient);
         // `new` comes last, but a reader may have created it alone.
-        if !maildir.join("new").is_dir() || !maildir.join("tmp").is_dir() {
+        if !maildir.join("new").try_is_dir()? || !maildir.join("tmp").try_is_dir()? {
             for subdirectory in ["tmp", "cur", "new"] {
                 create_private_directory(&maildir.join(subdirectory))?;
             }

@@ -88,7 +88,7 @@ fn wipe_directory(directory: &Path) -> io::Result<()> {
     }
     // It may hold other files, or be a mount point. A final slash would hide that a path is a link.
     let directory = PathBuf::from_iter(directory.components());
-    if fs::remove_dir(real_directory).is_ok() && directory.is_symlink() {
+    if fs::remove_dir(real_directory).is_ok() && fs::read_link(&directory).is_ok() {
         let _ = fs::remove_file(directory);
     }
     if let Some(lock) = lock.filter(|lock| !lock.is_exclusive) {

@@ -95,7 +95,7 @@ impl DiskImage {
 
 /// Returns the files at or below `path`.
 pub fn list_tree(path: &Path) -> Vec<PathBuf> {
-    if path.is_dir() {
+    if path.metadata().is_ok_and(|metadata| metadata.is_dir()) {
         fs::read_dir(path).unwrap().flat_map(|entry| list_tree(&entry.unwrap().path())).collect()
     } else {
         vec![path.to_owned()]

@@ -56,7 +56,7 @@ fn join_that_completes_last_leaves_the_only_consent() {
     };
     thread::scope(|scope| {
         let waiting = scope.spawn(|| join_second(server));
-        while !seed.exists() && !waiting.is_finished() {
+        while !seed.try_exists().unwrap() && !waiting.is_finished() {
             thread::sleep(Duration::from_millis(10));
         }
         first.join(&network, &server.keys, server.get_options()).unwrap();

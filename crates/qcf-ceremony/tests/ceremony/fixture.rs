@@ -9,6 +9,7 @@ use std::{
 };
 
 use qcf_ceremony::*;
+use qcf_io::files::PathKind;
 use qcf_protocol::{Network, Parameters, Schedule};
 use tempfile::TempDir;
 
@@ -133,7 +134,7 @@ pub fn assert_error<T>(result: Result<T, Error>, expected: &str) {
 }
 
 fn list_files(path: &Path) -> Vec<PathBuf> {
-    if path.is_file() {
+    if path.try_is_file().unwrap() {
         return vec![path.into()];
     }
     fs::read_dir(path).unwrap().flat_map(|entry| list_files(&entry.unwrap().path())).collect()

@@ -4,6 +4,7 @@ use std::{fs, io::Write, path::PathBuf, thread};
 
 use qcf_ceremony::Error;
 use qcf_crypto::hash::hash_parts;
+use qcf_io::files::PathKind;
 use qcf_protocol::Roster;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
@@ -50,7 +51,7 @@ fn unreadable_share_is_refused_by_its_cause_and_stays_until_a_later_roster() {
         assert_eq!(fs::read(&path).unwrap(), bytes, "{cause}");
     }
     server.keys.erase_retired_keys(&Roster { version: 1, ..roster }).unwrap();
-    assert!(!path.exists());
+    assert!(!path.try_exists().unwrap());
 }
 
 /// Reading the start of a process's memory fails with `EIO`, as a bad sector does.
@@ -62,7 +63,7 @@ fn share_on_a_bad_sector_counts_as_damaged() {
     std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
     assert!(matches!(server.keys.load_roster_keys(&roster), Err(Error::InvalidFile { .. })));
     server.keys.erase_retired_keys(&roster).unwrap();
-    assert!(path.is_symlink());
+    assert!(path.try_is_symlink().unwrap());
 }
 
 /// Each intact read is of a FIFO, which the next file has replaced before that read ends.
@@ -111,14 +112,14 @@ fn failed_erasure_of_an_expired_reshare_keeps_its_terms_for_the_next() {
         fs::rename(tail, path.join(&half_path)).unwrap();
         let result = server.keys.erase_abandoned_keys(network.get_config(), u64::MAX);
         fs::remove_dir_all(path).unwrap();
-        assert!(result.is_err() && terms.exists(), "file {index}");
+        assert!(result.is_err() && terms.try_exists().unwrap(), "file {index}");
     }
     fs::write(&terms, [0; 85]).unwrap();
     for name in ["roster.key", "endorsements", "terms-copy"] {
         let _ = fs::remove_file(terms.with_file_name(name));
     }
     server.keys.erase_abandoned_keys(network.get_config(), 0).unwrap();
-    assert!(!terms.parent().unwrap().exists());
+    assert!(!terms.parent().unwrap().try_exists().unwrap());
 }
 
 #[test]
@@ -137,7 +138,10 @@ fn linked_share_is_erased_with_its_roster_and_not_through_a_copied_link() {
     let later_roster = Roster { version: 2, ..roster.clone() };
     server.keys.erase_retired_keys(&later_roster).unwrap();
     fs::rename(hidden_path, path.parent().unwrap()).unwrap();
-    assert!(!copied_link.is_symlink() && server.keys.load_roster_keys(&roster).unwrap().is_some());
+    assert!(
+        !copied_link.try_is_symlink().unwrap()
+            && server.keys.load_roster_keys(&roster).unwrap().is_some()
+    );
 
     server.keys.erase_retired_keys(&later_roster).unwrap();
     let content = qcf_io::files::read_bytes(handle, 1 << 20).unwrap();

@@ -104,7 +104,7 @@ fn interrupted_erasure_of_an_abandoned_attempt_is_completed() {
     fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
 
     server.keys.erase_retired_keys(&current).unwrap();
-    assert!(!path.parent().unwrap().exists());
+    assert!(!path.parent().unwrap().try_exists().unwrap());
     assert!(server.keys.load_roster_keys(&current).unwrap().is_some());
 }
 

@@ -179,7 +179,7 @@ fn wipe_removes_a_damaged_profile_and_refuses_a_foreign_database_or_link() {
     for size in [damaged.len(), 4096, 100, 0] {
         fs::write(&path, &damaged[..size]).unwrap();
         Profile::wipe(&directory).unwrap();
-        assert!(!path.exists(), "{size} bytes");
+        assert!(!path.try_exists().unwrap(), "{size} bytes");
     }
 
     std::os::unix::fs::symlink(&other_path, &path).unwrap();

@@ -7,6 +7,7 @@ use std::{
     path::Path,
 };
 
+use super::PathKind;
 use super::{list_directory, omit_missing, sync_parent};
 
 /// Overwrites with zeros and removes the file or directory tree at `path`, if it exists. It follows
@@ -18,7 +19,7 @@ pub fn erase_path(path: &Path) -> io::Result<()> {
 /// Like [`erase_path`], and first erases the regular file that `path` links to.
 pub(super) fn erase_file(path: &Path) -> io::Result<()> {
     if let Some(target) = omit_missing(path.canonicalize())?
-        && path.is_symlink()
+        && path.try_is_symlink()?
         && grant_owner_access(&target)?.is_file()
     {
         overwrite_with_zeros(&target)?;

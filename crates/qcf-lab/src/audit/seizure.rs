@@ -15,6 +15,7 @@ use qcf_client::{
     transport::{Pooling, RelayTransport},
 };
 use qcf_crypto::{hash::hash_parts, ibe::hash_identity};
+use qcf_io::files::PathKind;
 use qcf_protocol::{
     Address, Network, Parameters, RelayEntry, Request,
     registration::{Claim, RegistrationRequest, Step},
@@ -239,7 +240,7 @@ fn find_secrets(secrets: &[Secret], sources: &[(String, Vec<u8>)]) -> Vec<String
 fn read_files(directory: &Path, sources: &mut Vec<(String, Vec<u8>)>) -> Result<()> {
     for entry in std::fs::read_dir(directory)? {
         let path: PathBuf = entry?.path();
-        if path.is_dir() {
+        if path.try_is_dir()? {
             read_files(&path, sources)?;
         } else {
             let name = path.display().to_string();

@@ -101,7 +101,7 @@ fn clear_outputs(outputs: &[Outputs]) -> Result<()> {
         );
         for path in [history_file, report_file] {
             check_writable(path)?;
-            if path.exists() {
+            if path.try_exists()? {
                 std::fs::remove_file(path)?;
             }
         }

@@ -64,7 +64,11 @@ pub fn parse_server_count() -> RangedI64ValueParser<u16> {
 
 pub fn parse_executable(text: &str) -> Result<PathBuf, &'static str> {
     let path = Path::new(".").join(text);
-    if path.is_file() { Ok(path) } else { Err("expected the path of an executable file") }
+    if path.metadata().is_ok_and(|metadata| metadata.is_file()) {
+        Ok(path)
+    } else {
+        Err("expected the path of an executable file")
+    }
 }
 
 fn parse_pinning(text: &str) -> Result<(String, String), &'static str> {
@@ -82,7 +86,7 @@ fn parse_pinning(text: &str) -> Result<(String, String), &'static str> {
 pub fn check_writable(path: &Path) -> Result<()> {
     let check = || {
         path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
-        let has_existed = path.exists();
+        let has_existed = path.try_exists()?;
         std::fs::File::options().append(true).create(true).open(path)?;
         if has_existed { Ok(()) } else { std::fs::remove_file(path) }
     };

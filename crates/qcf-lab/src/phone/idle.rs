@@ -187,7 +187,7 @@ impl Deployment {
 impl Drop for Deployment {
     fn drop(&mut self) {
         // A failed `cluster up` has stopped its processes.
-        if self.get_network_file().exists()
+        if self.get_network_file().try_exists().unwrap_or(true)
             && let Err(error) = self.run_cluster_command("cluster down")
         {
             qcf::outcome::print_warning(format!("{error:#}"));

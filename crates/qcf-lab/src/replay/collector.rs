@@ -112,7 +112,7 @@ impl Collector<'_> {
         self.wait_for_all((0..header.nodes).map(Topic::Active), STARTUP_TIMEOUT).await?;
         self.wait_for_quorum().await?;
         let marker = host.cluster.get_layout().get_root().join(PRELOAD_MARKER);
-        let record_count = if marker.exists() { 0 } else { header.count_backlog_records() };
+        let record_count = if marker.try_exists()? { 0 } else { header.count_backlog_records() };
         // Another slot length applies only beyond the offers, so the preload runs meanwhile.
         if self.core.get_network().get_config().parameters.get_slot_settings()
             != self.job.trace.header.get_slot_settings()
@@ -240,7 +240,9 @@ impl Collector<'_> {
             .chain((0..hosts.shards.len()).map(Topic::ShardHistory))
             .chain((0..servers.len()).map(get_logs_topic));
         let get_path = |topic| self.host.work_directory.join(self.exchange.format_name(topic));
-        let parts: Vec<_> = topics.map(get_path).filter(|path| path.exists()).collect();
+        // Reading a part that cannot be examined reports the cause.
+        let parts: Vec<_> =
+            topics.map(get_path).filter(|path| path.try_exists().unwrap_or(true)).collect();
         let entries = [Entry::Run(run)].into_iter().chain(servers.into_iter().map(Entry::Server));
         self.host.results.start_writing(self.job.outputs.clone(), entries.collect(), parts);
     }

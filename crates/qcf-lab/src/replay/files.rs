@@ -1,5 +1,6 @@
 //! Operations on directory trees.
 
+use qcf_io::files::PathKind;
 use std::{
     fs::{self, DirBuilder, Permissions},
     io::{self, ErrorKind},
@@ -41,7 +42,7 @@ pub fn measure_disk_bytes(path: &Path) -> u64 {
 /// Drops every file of the tree at `path` from the page cache. It has no effect on a tmpfs, or on
 /// a system other than Linux. Files may vanish meanwhile.
 pub fn evict_from_page_cache(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
+    if path.try_is_dir()? {
         return fs::read_dir(path)?.try_for_each(|entry| evict_from_page_cache(&entry?.path()));
     }
     let file = match fs::File::open(path) {

@@ -247,7 +247,7 @@ impl Host {
     /// Fails if the backlog that would be preloaded cannot be in the logs before block 1.
     fn check_direct_backlog(&self) -> Result<()> {
         let has_backlog = |job: &Job| job.trace.header.count_backlog_records() > 0;
-        let is_possible = !self.cluster.get_layout().get_network_file().exists()
+        let is_possible = !self.cluster.get_layout().get_network_file().try_exists()?
             && !self.has_short_periods()
             && self.jobs.iter().position(has_backlog).is_none_or(|index| index == 0);
         ensure!(
@@ -266,7 +266,7 @@ impl Host {
     fn configure_founding(&self) -> Result<()> {
         let layout = self.cluster.get_layout();
         let mut founding = Founding::load(&layout.get_founding_file())?;
-        let mut is_founded = layout.get_network_file().exists();
+        let mut is_founded = layout.get_network_file().try_exists()?;
         for Job { trace, outputs } in &self.jobs {
             let desks = trace.header.desks.iter().map(|text| Address::parse(text));
             let desks = desks.collect::<Result<_, _>>()?;

@@ -183,7 +183,7 @@ impl Plan {
 }
 
 fn remove_previous_cluster(directory: &Path) -> Result<()> {
-    if !directory.join(PLAN_FILE).exists() {
+    if !directory.join(PLAN_FILE).try_exists()? {
         return Ok(());
     }
     let layout = Layout::new(directory)?;
@@ -192,7 +192,7 @@ fn remove_previous_cluster(directory: &Path) -> Result<()> {
     processes.iter().try_for_each(|process| remove_directory(process.get_directory()))?;
     remove_directory(&directory.join(WORK_DIRECTORY))?;
     for file in [layout.get_network_file(), directory.join(PRELOAD_MARKER)] {
-        if file.exists() {
+        if file.try_exists()? {
             std::fs::remove_file(file)?;
         }
     }

@@ -50,7 +50,7 @@ impl Hooks for LabHooks {
         if let Some(backlog) = read_json::<DeskBacklog>(&self.files.desk_backlog) {
             return backlog.generate_initial_logs(network).map(Some);
         }
-        if !self.files.backlog_trace.exists() {
+        if !self.files.backlog_trace.try_exists()? {
             return Ok(None);
         }
         let trace = Trace::load(&self.files.backlog_trace)?;

@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use qcf_io::files::PathKind;
 use qcf_protocol::address::Address;
 
 use super::read_codes_from_file;
@@ -49,7 +50,10 @@ impl MaildirReader {
             let entries = ignore_not_found(fs::read_dir(self.directory.join(subdirectory)))?;
             for entry in entries.into_iter().flatten() {
                 let entry = entry?;
-                if self.seen_names.contains(&entry.file_name()) || !entry.path().is_file() {
+                // Reading an entry that cannot be examined reports the cause.
+                if self.seen_names.contains(&entry.file_name())
+                    || !entry.path().try_is_file().unwrap_or(true)
+                {
                     continue;
                 }
                 match ignore_not_found(read_codes_from_file(&entry.path())) {

@@ -100,7 +100,10 @@ async fn codes_are_read_from_dovecot() {
     }
     store("mail/new/4.a", &build_challenge(2));
     assert_eq!(readers[0].read_new_codes().await.unwrap(), [build_code(2)].into());
-    assert!(workspace.get_path("mail/new/1.a").exists(), "the message must stay unread");
+    assert!(
+        workspace.get_path("mail/new/1.a").try_exists().unwrap(),
+        "the message must stay unread"
+    );
 
     let build_default = || build_config(TlsMode::Implicit, tls_port);
     for (directory, server_index) in [(".Junk", 3), (".R&AOk-daction &- tips", 4)] {

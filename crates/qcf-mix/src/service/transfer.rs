@@ -317,7 +317,7 @@ mod tests {
             let mut transfer = Transfer::new(&service, &link, &slot, batch.into());
             let path = directory.path().join("entry/.answers-0");
             assert!(resume_in_lockstep(&mut transfer).await.is_err());
-            let is_created_first = path.exists();
+            let is_created_first = path.try_exists().unwrap();
 
             // An exit with a batch of one envelope serves part 0, and rejects the others.
             let part = Part::sign(&network, &slot, 1, 0, vec![InnerEnvelope([0; _])], &key);

@@ -182,7 +182,7 @@ fn damaged_row_costs_only_its_own_sender() {
             let route = fixture.open_route(directory.path()).unwrap();
             let (senders, path) =
                 (fixture.upload_envelopes(&route, 5), directory.path().join(name));
-            if !path.exists() {
+            if !path.try_exists().unwrap() {
                 fixture.complete_slot(&route).unwrap();
             }
             flip_bits(&path, 30 + row * row_size, 0xff);

@@ -54,7 +54,7 @@ fn other_file_with_the_name_of_the_journal_is_kept() {
     let journal = directory.path().join("profile.db-journal");
     fs::write(&journal, "The only copy.").unwrap();
     Storage::wipe(&directory).unwrap();
-    assert!(!database.exists() && fs::read(journal).unwrap() == b"The only copy.");
+    assert!(!database.try_exists().unwrap() && fs::read(journal).unwrap() == b"The only copy.");
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn damaged_or_partly_wiped_profile_is_wiped() {
         content.iter_mut().take(range.end).skip(range.start).for_each(|it| *it = byte);
         fs::write(path, content).unwrap();
         Storage::wipe(&directory).unwrap();
-        assert!(!directory.exists(), "{range:?}");
+        assert!(!directory.try_exists().unwrap(), "{range:?}");
     }
 }
 
@@ -87,7 +87,7 @@ fn client_of_a_wiped_profile_leaves_the_next_one_and_its_journal_alone() {
         old_profile.release_free_pages(),
         old_profile.wipe_files(),
     ] {
-        assert!(path.exists() && journal.exists());
+        assert!(path.try_exists().unwrap() && journal.try_exists().unwrap());
         assert!(result.unwrap_err().to_string().contains("wiped"));
     }
 }
@@ -109,7 +109,7 @@ fn call_that_waits_for_the_lock_of_a_wiped_profile_keeps_the_journal_of_the_next
         fs::write(&journal, [JOURNAL_MAGIC, &[0; 1024]].concat()).unwrap();
         lock_holder.execute_batch("COMMIT").unwrap();
         let result = call.join().unwrap();
-        assert!(journal.exists());
+        assert!(journal.try_exists().unwrap());
         assert!(result.unwrap_err().to_string().contains("wiped"));
     });
 }
@@ -128,7 +128,7 @@ fn wipe_waits_for_a_running_commit_and_zeroes_its_pages() {
         std::thread::sleep(std::time::Duration::from_millis(500));
         let committed = writer.execute_batch("COMMIT");
         wipe.join().unwrap().unwrap();
-        assert!(has_only_zeros(&hard_link).unwrap() && !directory.exists());
+        assert!(has_only_zeros(&hard_link).unwrap() && !directory.try_exists().unwrap());
         committed.unwrap();
     });
 }
@@ -142,7 +142,7 @@ fn second_of_two_concurrent_wipes_names_the_other() {
     let results = std::thread::scope(|scope| {
         [scope.spawn(wipe), scope.spawn(wipe)].map(|thread| thread.join().unwrap())
     });
-    assert!(results.iter().any(Result::is_ok) && !directory.exists());
+    assert!(results.iter().any(Result::is_ok) && !directory.try_exists().unwrap());
     for error in results.into_iter().filter_map(Result::err).chain([wipe().unwrap_err()]) {
         assert!(error.to_string().contains("another process has wiped"), "{error}");
     }
@@ -225,7 +225,7 @@ fn transaction_that_never_ends_does_not_prevent_a_wipe() {
     let writer = rusqlite::Connection::open(&path).unwrap();
     writer.execute_batch("BEGIN EXCLUSIVE; CREATE TABLE t (c)").unwrap();
     Storage::wipe(&directory).unwrap();
-    assert!(!directory.path().exists());
+    assert!(!directory.path().try_exists().unwrap());
 }
 
 #[test]

@@ -67,7 +67,7 @@ async fn relay_follows_a_replacement_and_remembers_it() {
     assert!(!is_served(&old_server).await);
 
     wait_until("the state file exists", async || {
-        cluster.relay_configs[0].get_state_file().exists()
+        cluster.relay_configs[0].get_state_file().try_exists().unwrap()
     })
     .await;
     cluster.script.transitions.lock().clear();

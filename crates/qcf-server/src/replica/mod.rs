@@ -341,7 +341,7 @@ impl<E: Runtime> Replica<E> {
             .spawn(|context| run_scrub(context, disk, unchecked_heads));
         replica.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
         replica.start_mixer(job_receiver);
-        if replica.disk.quarantine.exists() {
+        if replica.disk.quarantine.exists()? {
             let (quarantine, handle) = (replica.disk.quarantine.clone(), replica.get_handle());
             let context = replica.context.child("quarantine");
             context.spawn(|context| quarantine.find_current_height(context, handle));

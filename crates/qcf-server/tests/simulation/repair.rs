@@ -256,7 +256,7 @@ fn a_server_whose_damaged_period_was_deleted_meanwhile_transfers_the_state() {
         let is_deleted = |cluster: &Cluster| {
             cluster.servers[1..4]
                 .iter()
-                .all(|server| !server.disk.data.path().join(PERIOD_FILE).exists())
+                .all(|server| !server.disk.data.path().join(PERIOD_FILE).try_exists().unwrap())
         };
         cluster.wait_until("the peers delete period 0", 60_000, is_deleted).await;
         cluster.start_server(0).await;
@@ -381,7 +381,7 @@ fn get_storage(cluster: &Cluster, server: usize) -> StorageStatus {
 }
 
 fn has_quarantine(cluster: &Cluster) -> bool {
-    cluster.servers[0].disk.data.path().join("damaged").exists()
+    cluster.servers[0].disk.data.path().join("damaged").try_exists().unwrap()
 }
 
 fn check_no_restart_or_transfer(cluster: &Cluster) {

@@ -108,7 +108,7 @@ fn a_lagging_server_deletes_its_expired_periods_before_it_copies_new_ones() {
             }
             cluster.peers.lock().conditions.filter = None;
             cluster.start_server(FOLLOWER).await;
-            assert!(!directory.join("damaged").exists());
+            assert!(!directory.join("damaged").try_exists().unwrap());
             cluster.check_convergence().await;
         });
     }
@@ -153,5 +153,5 @@ async fn stop_until_first_period_expires(cluster: &mut Cluster) {
 }
 
 fn has_first_period(cluster: &Cluster) -> bool {
-    cluster.servers[FOLLOWER].disk.data.path().join("mailboxes/period-0").exists()
+    cluster.servers[FOLLOWER].disk.data.path().join("mailboxes/period-0").try_exists().unwrap()
 }

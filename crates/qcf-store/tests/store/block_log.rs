@@ -139,7 +139,7 @@ fn only_an_implausible_height_in_a_damaged_segment_does_not_keep_it() {
             overwrite(&path, 0, b"x");
         }
         BlockLog::open(&directory).unwrap().0.prune(height - 1).unwrap();
-        assert_eq!(path.exists(), is_kept, "height {height}");
+        assert_eq!(path.try_exists().unwrap(), is_kept, "height {height}");
     }
 }
 

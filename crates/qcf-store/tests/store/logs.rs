@@ -192,12 +192,12 @@ fn a_snapshot_deletes_old_periods() {
     check_range(&store, 0, &log, 0, 3).unwrap();
     store.snapshot(PERIOD + 1, b"").unwrap();
     assert_eq!(store.read_records(PERIOD, 0, 0..3).unwrap(), None);
-    assert!(!directory.path().join(PERIOD_FILE).exists());
+    assert!(!directory.path().join(PERIOD_FILE).try_exists().unwrap());
     drop(store);
 
     let (store, _) = Store::open(&directory).unwrap();
     store.append(PERIOD, 0, 3, &log).unwrap();
-    assert!(!directory.path().join(PERIOD_FILE).exists());
+    assert!(!directory.path().join(PERIOD_FILE).try_exists().unwrap());
     assert_eq!(store.get_frontier(PERIOD, 0, 0).unwrap(), None);
     assert_eq!(store.read_records(PERIOD + 1, 0, 0..3).unwrap(), Some(log));
 }

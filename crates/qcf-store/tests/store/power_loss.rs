@@ -84,7 +84,7 @@ fn the_store_opens_at_the_last_confirmed_snapshot_or_the_next() {
         assert!(round >= *confirmed_round, "opened round {round:?} of {confirmed_round:?}");
         let round = round?;
         for period in 0..=u32::from(round / 2) {
-            let file_exists = path.join(format!("period-{period}")).exists();
+            let file_exists = path.join(format!("period-{period}")).try_exists().unwrap();
             assert_eq!(file_exists, period >= get_first_period(round));
             let round_count = (usize::from(round) + 1 - 2 * period as usize).min(2);
             let length = round_count * ROUND_RECORD_COUNT;

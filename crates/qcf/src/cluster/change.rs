@@ -128,8 +128,10 @@ impl Cluster {
     fn add_approvals(&self, file: &mut ChangeFile, network: &Network) -> Result<()> {
         let paths =
             (0..self.get_server_count()).map(|index| self.layout.get_operator_key_file(index));
-        for path in paths.filter(|path| path.exists()) {
-            file.add_approval(network, file.approve(network, &OperatorKey::load(&path)?)?)?;
+        for path in paths {
+            if path.try_exists()? {
+                file.add_approval(network, file.approve(network, &OperatorKey::load(&path)?)?)?;
+            }
         }
         Ok(())
     }
@@ -150,12 +152,14 @@ impl Cluster {
             for (index, member) in members.iter().enumerate() {
                 // A member that has succeeded wrote its output before it exited.
                 if let Err(error) = member.0.ensure_running()
-                    && !get_output(index).exists()
+                    && !get_output(index).try_exists()?
                 {
                     return Err(error);
                 }
             }
-            let count = (0..members.len()).filter(|&index| get_output(index).exists()).count();
+            let counts =
+                (0..members.len()).map(|index| get_output(index).try_exists().map(usize::from));
+            let count: usize = counts.sum::<Result<_, _>>()?;
             observe(&format!("Resharing the master key: {count}/{}", members.len()))?;
             Ok((count == members.len()).then_some(()))
         })?;
@@ -191,7 +195,7 @@ impl Cluster {
         kill_processes(&Vec::from_iter(indexes.map(|index| self.layout.get_ceremony(index))))?;
         let mut network = self.fetch_network()?;
         let change_file = self.get_change_file();
-        if change_file.exists() {
+        if change_file.try_exists()? {
             let file = ChangeFile::load(&change_file)?;
             if !file.needs_ceremony() && file.get_proposal().epoch > network.get_config().epoch {
                 let replacements = self.start_replacements()?;

@@ -30,14 +30,14 @@ pub(super) fn clear_directory(layout: &Layout) -> Result<()> {
     let root = layout.get_root();
     fs::create_dir_all(root).with_context(|| format!("cannot create {}", root.display()))?;
     let network_file = layout.get_network_file();
-    ensure!(!network_file.exists(), "{} already exists", network_file.display());
+    ensure!(!network_file.try_exists()?, "{} already exists", network_file.display());
     let processes = layout.list_processes();
     ensure!(count_running(&processes)? == 0, "a cluster is starting in {}", root.display());
     // Without a manifest of its own, the launcher did not create these files.
-    let is_unfinished = Cluster::open(root).is_ok() && !layout.is_founded();
+    let is_unfinished = Cluster::open(root).is_ok() && !layout.is_founded()?;
     let directories = processes.iter().map(|process| process.get_directory().to_owned());
     for path in directories.chain([layout.get_manifest_file(), layout.get_founding_file()]) {
-        ensure!(is_unfinished || !path.exists(), "{} already exists", path.display());
+        ensure!(is_unfinished || !path.try_exists()?, "{} already exists", path.display());
     }
     processes.iter().try_for_each(|process| Ok(fs::remove_dir_all(process.get_directory())?))
 }

@@ -65,7 +65,7 @@ pub fn run_guard(directory: &Path, cleanup: Cleanup) -> Result<()> {
         return Ok(());
     }
     kill_processes(&Layout::new(directory)?.list_processes())?;
-    if cleanup == Cleanup::RemoveDirectory && directory.exists() {
+    if cleanup == Cleanup::RemoveDirectory && directory.try_exists()? {
         std::fs::remove_dir_all(directory)
             .with_context(|| format!("cannot remove {}", directory.display()))?;
     }

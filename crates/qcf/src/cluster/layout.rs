@@ -75,17 +75,20 @@ impl Layout {
     }
 
     /// Returns whether the directory holds a cluster whose founding has finished on every server.
-    pub fn is_founded(&self) -> bool {
-        let has_network = |server: Process| server.get_directory().join(NETWORK_FILE).exists();
-        let servers = (0..).map(|index| self.get_server(index));
-        let mut servers = servers.take_while(|server| server.get_directory().exists()).peekable();
-        self.has_manifest()
-            && servers.peek().is_some()
-            && (self.get_network_file().exists() || servers.all(has_network))
+    pub fn is_founded(&self) -> std::io::Result<bool> {
+        let (mut server_count, mut have_network) = (0, true);
+        while self.get_server(server_count).get_directory().try_exists()? {
+            have_network &=
+                self.get_server(server_count).get_directory().join(NETWORK_FILE).try_exists()?;
+            server_count += 1;
+        }
+        Ok(self.has_manifest()?
+            && server_count > 0
+            && (have_network || self.get_network_file().try_exists()?))
     }
 
-    pub fn has_manifest(&self) -> bool {
-        self.get_manifest_file().exists()
+    pub fn has_manifest(&self) -> std::io::Result<bool> {
+        self.get_manifest_file().try_exists()
     }
 
     pub(super) fn get_manifest_file(&self) -> PathBuf {

@@ -82,7 +82,13 @@ impl Cluster {
     pub fn open(directory: &Path) -> Result<Self> {
         let layout = Layout::new(directory)?;
         let path = layout.get_manifest_file();
-        ensure!(layout.has_manifest(), "{} holds no cluster", directory.display());
+        ensure!(
+            layout
+                .has_manifest()
+                .with_context(|| format!("cannot read {}", directory.display()))?,
+            "{} holds no cluster",
+            directory.display()
+        );
         let read_manifest = || -> Result<Manifest> {
             Ok(parse_toml_of_versions(
                 &read_text_file(&path, MAX_SETTINGS_FILE_SIZE)?,

@@ -50,7 +50,8 @@ impl Cluster {
 
     /// Starts every replacement that is stopped, and returns all of them.
     pub(super) fn start_replacements(&self) -> Result<Vec<Process>> {
-        let replacements: Vec<_> = self.list_replacements().map(|(_, process)| process).collect();
+        let replacements: Vec<_> =
+            self.list_replacements()?.into_iter().map(|(_, process)| process).collect();
         for process in &replacements {
             self.start_process(process, &self.get_server_program()?)?;
         }
@@ -64,7 +65,7 @@ impl Cluster {
         network: &Network,
         observe: &mut impl FnMut(&str) -> Result<()>,
     ) -> Result<()> {
-        let replacements: Vec<_> = self.list_replacements().collect();
+        let replacements = self.list_replacements()?;
         for (position, (index, process)) in replacements.iter().enumerate() {
             if self.move_replacement(*index, network)? {
                 self.start_server(*index)?;
@@ -80,7 +81,7 @@ impl Cluster {
     /// Moves each replacement to which some server has stored the handover, as an interrupted
     /// [`Self::replace_servers`] leaves them. It needs no quorum, and starts nothing.
     pub(super) fn move_finished_replacements(&self) -> Result<()> {
-        if self.list_replacements().next().is_none() {
+        if self.list_replacements()?.is_empty() {
             return Ok(());
         }
         let load_stored_network = |server: &Process| {
@@ -89,17 +90,22 @@ impl Cluster {
         let servers = self.list_servers();
         let networks = servers.iter().filter_map(load_stored_network);
         if let Some(network) = networks.max_by_key(|network| network.get_config().epoch) {
-            for (index, _) in self.list_replacements() {
+            for (index, _) in self.list_replacements()? {
                 self.move_replacement(index, &network)?;
             }
         }
         Ok(())
     }
 
-    fn list_replacements(&self) -> impl Iterator<Item = (usize, Process)> {
-        let indexes = 0..self.get_server_count();
-        let replacements = indexes.map(|index| (index, self.layout.get_replacement(index)));
-        replacements.filter(|(_, process)| process.get_directory().exists())
+    fn list_replacements(&self) -> Result<Vec<(usize, Process)>> {
+        let mut replacements = Vec::new();
+        for index in 0..self.get_server_count() {
+            let process = self.layout.get_replacement(index);
+            if process.get_directory().try_exists()? {
+                replacements.push((index, process));
+            }
+        }
+        Ok(replacements)
     }
 
     /// Returns `false` unless the roster of `network` lists the replacement of server `index`.
@@ -120,7 +126,7 @@ impl Cluster {
         remove_directory(&config.key_directory)?;
         fs::copy(directory.join(OPERATOR_KEY_FILE), self.layout.get_operator_key_file(index))?;
         process.kill()?;
-        if new_data.exists() {
+        if new_data.try_exists()? {
             remove_directory(&config.data_directory)?;
             fs::rename(new_data, &config.data_directory)?;
         }
@@ -131,7 +137,7 @@ impl Cluster {
 }
 
 fn remove_directory(path: &Path) -> Result<()> {
-    if path.exists() {
+    if path.try_exists()? {
         fs::remove_dir_all(path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
     Ok(())

@@ -132,13 +132,13 @@ impl Cluster {
     /// Waits until every server has written its network file, and copies one for the clients.
     pub fn wait_for_founding(&self, mut observe: impl FnMut(&str) -> Result<()>) -> Result<()> {
         let client_file = self.layout.get_network_file();
-        if client_file.exists() {
+        if client_file.try_exists()? {
             return Ok(());
         }
         let load_path = |index| Ok(self.load_server_config(index)?.network_file);
         let paths = (0..self.get_server_count()).map(load_path).collect::<Result<Vec<_>>>()?;
         wait_for_all("Generating the master key", &self.list_servers(), &mut observe, || {
-            Ok(paths.iter().map(|path| path.exists()).collect())
+            Ok(paths.iter().map(|path| path.try_exists()).collect::<Result<_, _>>()?)
         })?;
         qcf_io::files::write_atomically(&client_file, &fs::read(&paths[0])?, 0o644)
             .with_context(|| format!("cannot write {}", client_file.display()))

@@ -28,7 +28,7 @@ fn up_serves_and_a_stopped_cluster_restarts_with_its_network() {
         assert_eq!((&server["index"], &server["state"]), (&index.into(), &"active".into()));
         assert!(server["pid"].is_u64() && server["height"].as_u64().unwrap() > 0);
         for field in ["data_directory", "key_directory", "log_file"] {
-            assert!(Path::new(server[field].as_str().unwrap()).exists(), "{field}");
+            assert!(Path::new(server[field].as_str().unwrap()).try_exists().unwrap(), "{field}");
         }
     }
     let network_file = slot.get_directory().join("network.toml");

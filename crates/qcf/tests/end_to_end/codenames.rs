@@ -20,7 +20,7 @@ fn source_without_a_profile_comes_back_to_a_reporter_with_two_devices() {
     let input = format!("{REPORTER}\ntip\n");
     let send = source.build_command(&["send", "--temporary"]).with_stdin(input.as_bytes());
     let sent = send.run_json().expect_json(0);
-    assert!(sent["is_backed_up"] == true && !source.profile.exists());
+    assert!(sent["is_backed_up"] == true && !source.profile.try_exists().unwrap());
     assert_eq!(reporter.fetch_notes(), ["tip"]);
     reporter.run(&["reply", sent["id"].as_str().unwrap(), "--note", "who?"]).expect_json(0);
 
@@ -42,5 +42,5 @@ fn source_without_a_profile_comes_back_to_a_reporter_with_two_devices() {
 
     source.run(&["wipe"]).expect_error(2, "--yes");
     source.run(&["wipe", "--yes"]).expect_json(0);
-    assert!(!source.profile.exists());
+    assert!(!source.profile.try_exists().unwrap());
 }

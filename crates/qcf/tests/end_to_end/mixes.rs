@@ -190,7 +190,7 @@ fn unused_reservation_does_not_delay_a_short_slot() {
     let directory =
         cluster.load_mix_config(sender.get_route(&upload.slot)[1]).unwrap().data_directory;
     let key_file = directory.join(format!("exit/key-late-{}", upload.slot.number));
-    wait_until("the exit has erased the late batch's key", || !key_file.exists());
+    wait_until("the exit has erased the late batch's key", || !key_file.try_exists().unwrap());
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn envelope_that_arrives_after_its_slot_was_released_gets_a_receipt_from_a_resta
     let upload = sender.upload_with_hook(Duration::ZERO, |slot| {
         let exit = &mixes[sender.get_route(slot)[1]];
         let key_file = exit.get_directory().join(format!("data/exit/key-{}", slot.number));
-        wait_until("the exit has the first batch", || !key_file.exists());
+        wait_until("the exit has the first batch", || !key_file.try_exists().unwrap());
         exit.kill().unwrap();
         true
     });
@@ -218,7 +218,7 @@ fn acknowledged_envelope_outlasts_a_killed_entry_and_a_paused_and_killed_exit() 
     cluster.start_mix(entry).unwrap();
     let batch_file =
         mixes[entry].get_directory().join(format!("data/entry/batch-{}", upload.slot.number));
-    wait_until("the entry has fixed its batch", || batch_file.exists());
+    wait_until("the entry has fixed its batch", || batch_file.try_exists().unwrap());
     kill_processes(&mixes).unwrap();
 
     let status = cluster.run_cluster_command(&["status"]).expect_json(0);
@@ -226,7 +226,7 @@ fn acknowledged_envelope_outlasts_a_killed_entry_and_a_paused_and_killed_exit() 
     let status = cluster.run_cluster_command(&["up"]).expect_json(0);
     assert_eq!(status["mixes"][1]["pid"], mixes[1].get_pid().unwrap().unwrap());
     assert!(sender.collect_receipt(&upload));
-    wait_until("the entry has erased its batch", || !batch_file.exists());
+    wait_until("the entry has erased its batch", || !batch_file.try_exists().unwrap());
 
     let command = QcfCommand::new(&["mix", "--counts"]);
     let counts = command.with_option("--config", mixes[exit].get_config_file()).run_json();

@@ -31,7 +31,7 @@ fn server_check_names_each_problem() {
     );
 
     let sender = cluster.load_server_config(0).unwrap().mail.sender.unwrap();
-    assert!(cluster.get_layout().get_maildir_root().join(sender.as_str()).exists());
+    assert!(cluster.get_layout().get_maildir_root().join(sender.as_str()).try_exists().unwrap());
     cluster.get_layout().get_mail_sink().kill().unwrap();
     check().expect_error(1, "cannot send a probe mail");
     cluster.start_all();

@@ -69,7 +69,9 @@ fn damage_on_every_server_heals_while_they_run_and_when_they_start() {
     let notes = ["first", "second", "third"];
     notes.iter().for_each(|note| _ = source.send(ADDRESS, note));
     let segments: Vec<_> = (0..4).flat_map(|i| list_files(&cluster, i, "segment")).collect();
-    wait_until("the snapshots hold the records", || !segments.iter().any(|path| path.exists()));
+    wait_until("the snapshots hold the records", || {
+        !segments.iter().any(|path| path.try_exists().unwrap())
+    });
     let get_count = |index: usize, name: &str| {
         let status = fetch_text(cluster.get_topology().servers[index].admin, "/status").unwrap();
         serde_json::from_str::<Value>(&status).unwrap()["storage"][name].as_u64().unwrap()

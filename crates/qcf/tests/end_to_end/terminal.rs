@@ -147,14 +147,14 @@ fn passphrase_that_is_mistyped_or_cannot_be_typed_creates_no_profile() {
         let mut terminal = Terminal::spawn(build_command("passphrase"), 80);
         terminal.answer_hidden_prompt("New passphrase: ", text);
         terminal.expect_exit(exit_code);
-        assert!(!profile.exists(), "{text:?}");
+        assert!(!profile.try_exists().unwrap(), "{text:?}");
     }
     for passphrase in ["a\tb", "a\n", "a\r", "\u{feff}a", "a\x1b[0m", "a\x7f", "a\u{85}"] {
         for (name, variable) in [("passphrase", "QCF_NEW_PASSPHRASE"), ("inbox", "QCF_PASSPHRASE")]
         {
             let command = build_command(name).with_variable(variable, passphrase);
             command.run_json().expect_error(2, "cannot be typed");
-            assert!(!profile.exists(), "{passphrase:?}");
+            assert!(!profile.try_exists().unwrap(), "{passphrase:?}");
         }
     }
     let command = build_command("passphrase").with_variable("QCF_NEW_PASSPHRASE", "open sesame");
@@ -396,7 +396,7 @@ fn wipe_during_the_prompt_for_the_passphrase_leaves_no_profile() {
     qcf_client::Profile::wipe(&profile).unwrap();
     terminal.answer_hidden_prompt("Passphrase: ", "open sesame\r");
     let output = terminal.expect_exit(1);
-    assert!(output.contains("has been wiped") && !profile.exists(), "{output}");
+    assert!(output.contains("has been wiped") && !profile.try_exists().unwrap(), "{output}");
 }
 
 #[test]
@@ -414,7 +414,7 @@ fn wipe_during_the_wait_for_the_passphrase_file_leaves_no_profile() {
     writer.write_all(b"open sesame").unwrap();
     drop(writer);
     call.join().unwrap().expect_error(1, "has been wiped");
-    assert!(!profile.exists());
+    assert!(!profile.try_exists().unwrap());
 }
 
 #[test]
@@ -435,7 +435,10 @@ fn wipe_during_the_prompt_for_the_address_ends_a_send_or_a_restore() {
             qcf_client::Profile::wipe(&source.profile).unwrap();
             writeln!(terminal.input, "{REPORTER}").unwrap();
             let output = terminal.expect_exit(1);
-            assert!(output.contains("has been wiped") && !source.profile.exists(), "{output}");
+            assert!(
+                output.contains("has been wiped") && !source.profile.try_exists().unwrap(),
+                "{output}"
+            );
         }
     }
 }

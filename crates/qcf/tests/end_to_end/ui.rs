@@ -460,7 +460,7 @@ fn temporary_page_follows_the_proxy_of_a_profile_that_is_created_later() {
     let source = cluster.create_client("source");
     let ui = TestUi::launch_with_options(&source, &["--temporary", "--interval-s", "1"]);
     ui.submit_draft(&format!("address={REPORTER}&note=first")).expect(200, "Saved");
-    assert!(!source.profile.exists());
+    assert!(!source.profile.try_exists().unwrap());
     let proxy = SlowProxy::start(Duration::ZERO);
     source.run(&["proxy", &proxy.get_address()]).expect_json(0);
     let page = ui.submit_draft(&format!("address={REPORTER}&note=second"));
@@ -478,10 +478,10 @@ fn wipe_asks_again_if_the_page_cannot_read_the_profile() {
     let question = ui.post("wipe", "");
     question.expect(422, "Nothing was wiped");
     question.expect(422, "Another command has changed the profile's passphrase");
-    assert!(source.profile.join("profile.db").exists());
+    assert!(source.profile.join("profile.db").try_exists().unwrap());
     let field = question.find_between(r#"type="hidden" name=""#, "\"");
     ui.post("wipe", &format!("{field}=")).expect(200, "The profile is wiped");
-    assert!(!source.profile.exists());
+    assert!(!source.profile.try_exists().unwrap());
 }
 
 #[test]

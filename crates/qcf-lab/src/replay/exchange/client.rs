@@ -217,7 +217,7 @@ mod tests {
 
         let url = format!("http://{}/files/1/..%2Foutside", exchange.address);
         assert!(exchange.send(|| Ok(exchange.http.put(&url).body("1"))).await.is_err());
-        assert!(!directory.path().join("outside").exists());
+        assert!(!directory.path().join("outside").try_exists().unwrap());
     }
 
     #[tokio::test]

@@ -83,7 +83,7 @@ async fn check_file(
     State(store): State<Arc<Store>>,
     Path(file_id): Path<FileId>,
 ) -> Result<StatusCode, Failure> {
-    Ok(if store.get_path(&file_id)?.exists() { StatusCode::OK } else { StatusCode::NOT_FOUND })
+    Ok(if store.get_path(&file_id)?.try_exists()? { StatusCode::OK } else { StatusCode::NOT_FOUND })
 }
 
 async fn read_file(
@@ -92,7 +92,10 @@ async fn read_file(
 ) -> Result<Response, Failure> {
     let path = store.get_path(&file_id)?;
     let mut changes = store.changes.subscribe();
-    if tokio::time::timeout(WAIT_TIMEOUT, changes.wait_for(|()| path.exists())).await.is_err() {
+    if tokio::time::timeout(WAIT_TIMEOUT, changes.wait_for(|()| path.try_exists().unwrap_or(true)))
+        .await
+        .is_err()
+    {
         return Ok(StatusCode::NOT_FOUND.into_response());
     }
     Ok(Body::from_stream(ReaderStream::new(tokio::fs::File::open(path).await?)).into_response())

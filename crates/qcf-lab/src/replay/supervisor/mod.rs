@@ -66,7 +66,8 @@ pub(super) async fn run_supervisor(
 
 impl Supervisor {
     fn request_initial_logs(&self) -> Result<()> {
-        let is_needed = self.host.options.is_backlog_direct && !self.config.network_file.exists();
+        let is_needed =
+            self.host.options.is_backlog_direct && !self.config.network_file.try_exists()?;
         if let Some(job) = self.host.jobs.first().filter(|_| is_needed) {
             job.trace.write(std::io::BufWriter::new(File::create(&self.files.backlog_trace)?))?;
         }
@@ -74,7 +75,7 @@ impl Supervisor {
     }
 
     async fn publish_network(&self, exchange: &Exchange) -> Result<()> {
-        while !self.config.network_file.exists() {
+        while !self.config.network_file.try_exists()? {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         exchange.publish(Topic::Network, &std::fs::read_to_string(&self.config.network_file)?).await
@@ -189,7 +190,7 @@ impl Supervisor {
                 &self.files.dump_request,
                 &DumpRequest { server: self.index, min_height, has_leaves },
             )?;
-            while self.files.dump_request.exists() {
+            while self.files.dump_request.try_exists()? {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let result: Option<DumpResult> = read_json(&self.files.dump_result);

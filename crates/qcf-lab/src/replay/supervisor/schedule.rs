@@ -154,7 +154,8 @@ impl<'a> Schedule<'a> {
                 let snapshot = self.last_kill.map(|kill| self.get_snapshot_path(kill));
                 // A snapshot is missing if the directory was wiped at its time, or was used
                 // already.
-                let Some(snapshot) = snapshot.filter(|path| path.exists()) else {
+                let Some(snapshot) = snapshot.filter(|path| path.try_exists().unwrap_or(true))
+                else {
                     return Ok(false);
                 };
                 run_blocking(move || {
@@ -202,7 +203,7 @@ impl<'a> Schedule<'a> {
                 .write_entry(&Entry::Fault(self.describe_action(Action::Pause, scheduled_us)));
             tokio::time::sleep(PAUSE_DELAY).await;
         }
-        if source.exists() {
+        if source.try_exists()? {
             run_blocking(move || {
                 remove_directory(&destination)?;
                 copy_directory(&source, &destination)

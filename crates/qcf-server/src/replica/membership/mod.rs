@@ -188,6 +188,6 @@ mod tests {
         fs::write(attempt.join("seed.key"), "secret").unwrap();
         fs::create_dir(directory.path().join("network.toml")).unwrap();
         assert!(save_removal(&keys, &epoch.network).is_err());
-        assert!(!attempt.exists());
+        assert!(!attempt.try_exists().unwrap());
     }
 }

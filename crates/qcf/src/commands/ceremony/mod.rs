@@ -172,7 +172,7 @@ fn describe_founding(founding: &Founding) -> Report {
 fn join_founding(founding: &Founding, arguments: &MemberArguments) -> CommandResult {
     let member = arguments.open()?;
     let network_file = member.config.network_file.clone();
-    if network_file.exists() {
+    if network_file.try_exists()? {
         let message = anyhow!("{} exists, so this server has a network", network_file.display());
         return Err(CommandError::bad_input(message));
     }

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use clap::Subcommand;
 use qcf_client::{InputError, Network, Receipt};
+use qcf_io::files::PathKind;
 use qcf_protocol::ReceiptFile;
 use serde_json::json;
 
@@ -131,7 +132,10 @@ fn create_report(receipt: &Receipt, title: &str) -> Report {
 
 fn check_file_type(path: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(!path.as_os_str().as_encoded_bytes().ends_with(b"/"), "it names a directory");
-    anyhow::ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
+    anyhow::ensure!(
+        !path.try_exists()? || path.try_is_file()?,
+        "it exists and is not a regular file"
+    );
     check_output_file(path, "receipt", |path| has_prefix(path, b"qcf-receipt"))
 }
 

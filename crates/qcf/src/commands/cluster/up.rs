@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, value_parser};
 use qcf_protocol::{
     Parameters, SlotSettings, address::canonicalize_domain, constants::MAX_SLOT_S,
@@ -72,7 +72,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let directory = &arguments.directory.path;
     let layout = Layout::new(directory).or_bad_input()?;
     let mix_count = arguments.mixes.unwrap_or(DEFAULT_MIX_COUNT);
-    let (cluster, _ports) = if layout.is_founded() {
+    let (cluster, _ports) = if layout
+        .is_founded()
+        .with_context(|| format!("cannot read {}", layout.get_root().display()))?
+    {
         let mut cluster = arguments.directory.open()?;
         let spec = arguments.override_spec(cluster.get_spec().clone()).or_bad_input()?;
         arguments.check_restart(&cluster, &spec).or_bad_input()?;

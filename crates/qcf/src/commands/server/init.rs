@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     // A refusal after the creation of the operator key would hide that the key is new.
     check_output()?;
     let identity = KeyDirectory::create(&config.key_directory)?.load_identity()?;
-    let is_operator_key_new = !arguments.operator_key.exists();
+    let is_operator_key_new = !arguments.operator_key.try_exists()?;
     let operator = OperatorKey::load_or_create(&arguments.operator_key).or_bad_input()?;
     let signed = SignedDescriptor::sign(arguments.name.trim(), addresses, &identity, &operator)
         .or_bad_input()?;

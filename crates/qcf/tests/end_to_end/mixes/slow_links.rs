@@ -142,7 +142,7 @@ fn check_send(
     let [entry, exit] = sender.get_route(&upload.slot);
     let batch_file = cluster.load_mix_config(entry).unwrap().data_directory.join("entry");
     let batch_file = batch_file.join(format!("batch-{}", upload.slot.number));
-    wait_until("the slot has ended", || batch_file.exists());
+    wait_until("the slot has ended", || batch_file.try_exists().unwrap());
     let get_stall_ms = || links[exit].iter().map(|link| link.stall_ms.load(Relaxed)).sum::<u64>();
     let (start, initial_stall_ms) = (Instant::now(), get_stall_ms());
     let check_timeout = || {
@@ -153,7 +153,7 @@ fn check_send(
             "no receipt within {elapsed:?}, of which the link stalled {stall:?}"
         );
     };
-    while batch_file.exists() {
+    while batch_file.try_exists().unwrap() {
         check_timeout();
         std::thread::sleep(MAX_BURST_DURATION);
     }

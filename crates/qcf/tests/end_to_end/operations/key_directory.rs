@@ -45,7 +45,7 @@ fn export_fails_without_the_key_directory_that_holds_the_changes() {
         .with_option("--config", cluster.get_server(0).unwrap().get_config_file())
         .with_option("--output", cluster.get_path("exported.toml"));
     command.run_json().expect_error(1, "cannot open key_directory");
-    assert!(!cluster.get_path("exported.toml").exists());
+    assert!(!cluster.get_path("exported.toml").try_exists().unwrap());
 }
 
 #[test]

@@ -151,5 +151,5 @@ fn command_that_waits_for_codes_reports_a_wipe() {
     std::thread::sleep(std::time::Duration::from_secs(3));
     qcf_client::Profile::wipe(&owner.profile).unwrap();
     waiting_call.join().unwrap().expect_error(1, "has been wiped");
-    assert!(!owner.profile.exists());
+    assert!(!owner.profile.try_exists().unwrap());
 }

@@ -11,13 +11,16 @@ use std::{
 };
 
 use crate::harness::{TestCluster, wait_until};
+use qcf_io::files::PathKind;
 
 const REPORTER: &str = "ada.reed@news.example";
 
 /// Returns the files in `directory` and in all directories below it.
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+    paths
+        .flat_map(|path| if path.try_is_dir().unwrap() { list_files(&path) } else { vec![path] })
+        .collect()
 }
 
 /// Waits until the sink has delivered `count` mails to `address`, and returns their files.

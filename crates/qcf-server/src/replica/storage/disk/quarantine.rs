@@ -31,8 +31,8 @@ impl Quarantine {
         Self { directory: data_directory.join(DIRECTORY_NAME), current_height: OnceLock::new() }
     }
 
-    pub fn exists(&self) -> bool {
-        self.directory.exists()
+    pub fn exists(&self) -> std::io::Result<bool> {
+        self.directory.try_exists()
     }
 
     /// Replaces a store that cannot be opened, as when a period file is missing, with an empty one
@@ -75,7 +75,7 @@ impl Quarantine {
     /// `snapshot_height` is that of a durable snapshot.
     pub fn remove_if_replaced(&self, snapshot_height: u64) -> anyhow::Result<()> {
         let is_replaced = self.current_height.get().is_some_and(|&it| it <= snapshot_height);
-        if is_replaced && self.exists() {
+        if is_replaced && self.exists()? {
             fs::remove_dir_all(&self.directory)
                 .with_context(|| format!("cannot remove {}", self.directory.display()))?;
         }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use qcf_client::{Address, register::ProofEmail};
+use qcf_io::files::PathKind;
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
 use crate::{
@@ -43,7 +44,7 @@ pub fn show_email(email: &ProofEmail, sender: &Address, file: Option<&Path>) {
 
 fn write_email(path: &Path, message: &[u8]) -> anyhow::Result<()> {
     // A pipe or a terminal loses nothing.
-    if path.is_file() {
+    if path.try_is_file()? {
         check_output_file(path, "email", |path| has_prefix(path, b"From: "))?;
     }
     Ok(fs::write(path, message)?)

@@ -14,6 +14,7 @@ use qcf_client::{
     Address, Core,
     register::{Code, CodeSource, FixedCodes, MaildirCodes, SourceError, is_email_proof_available},
 };
+use qcf_io::files::PathKind;
 use qcf_mail::{
     code::extract_codes,
     read::{get_maildir_path, read_codes, read_codes_from_file},
@@ -178,13 +179,14 @@ fn read_paths(paths: &[PathBuf]) -> anyhow::Result<BTreeSet<Code>> {
 
 /// Returns the files up to `depth` levels below the directory `path`, or else `path` itself.
 fn list_files(path: &Path, depth: usize) -> io::Result<Vec<PathBuf>> {
-    if !path.is_dir() {
+    if !path.try_is_dir().unwrap_or(false) {
         return Ok(vec![path.to_owned()]);
     }
     let mut files = Vec::new();
     for entry in fs::read_dir(path)? {
         let path = entry?.path();
-        if path.is_file() || (path.is_dir() && depth > 1) {
+        // Reading an entry that cannot be examined reports the cause.
+        if path.try_is_file().unwrap_or(true) || (path.try_is_dir()? && depth > 1) {
             files.extend(list_files(&path, depth - 1)?);
         }
     }

@@ -13,6 +13,7 @@ use indicatif::DecimalBytes;
 use qcf_ceremony::{Document, Founding, KeyDirectory, load_network};
 use qcf_client::Core;
 use qcf_consensus::vote_journal::{LostVotes, inspect_journal, is_journal_entry};
+use qcf_io::files::PathKind;
 use qcf_protocol::Network;
 use qcf_server::{
     config::ServerConfig,
@@ -114,7 +115,7 @@ async fn run_checks(arguments: &Arguments, config: &ServerConfig) -> Vec<Check> 
         ("mail_dns", arguments.mail.check_dns(&config.mail).await),
     ];
     match &config.founding_file {
-        Some(founding_file) if !config.network_file.exists() => {
+        Some(founding_file) if matches!(config.network_file.try_exists(), Ok(false)) => {
             results.push(("keys", retry_key_check(|| check_founding(founding_file, config)).await));
         }
         _ => results.extend(check_membership(config).await),
@@ -190,7 +191,7 @@ fn check_key_modes(path: &Path, vote_directory: &Path) -> Result<()> {
 fn check_entry_modes(path: &Path, vote_directory: &Path) -> Result<()> {
     check_mode(path, KEY_MODE_MASK)?;
     // Only root can list the `lost+found` of a volume.
-    if path.is_dir() && !path.ends_with("lost+found") {
+    if path.try_is_dir()? && !path.ends_with("lost+found") {
         let entries = fs::read_dir(path).with_context(|| format!("cannot list {}", path.display()));
         for entry in entries? {
             check_key_modes(&entry?.path(), vote_directory)?;
@@ -211,14 +212,23 @@ fn check_mode(path: &Path, forbidden_bits: u32) -> Result<()> {
 }
 
 fn check_disk(data_directory: &Path) -> CheckResult {
-    let existing = data_directory.ancestors().find(|path| path.exists()).unwrap_or(data_directory);
+    let existing = data_directory
+        .ancestors()
+        .find(|path| path.try_exists().unwrap_or(true))
+        .unwrap_or(data_directory);
     let describe = || format!("cannot write data_directory {}", data_directory.display());
-    ensure!(existing.is_dir(), "{} is not a directory", existing.display());
+    ensure!(
+        existing.try_is_dir().with_context(describe)?,
+        "{} is not a directory",
+        existing.display()
+    );
     rustix::fs::access(existing, rustix::fs::Access::WRITE_OK).with_context(describe)?;
     for name in DATA_ENTRY_NAMES {
         check_write_access(&data_directory.join(name), is_data_file)?;
     }
-    check_write_access(&data_directory.join(QUARANTINE_NAME), Path::is_dir)?;
+    check_write_access(&data_directory.join(QUARANTINE_NAME), |path| {
+        path.try_is_dir().unwrap_or(true)
+    })?;
     let statistics = rustix::fs::statvfs(existing).with_context(describe)?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     let status = if free_bytes < LOW_DISK_BYTES { CheckStatus::Warning } else { CheckStatus::Ok };
