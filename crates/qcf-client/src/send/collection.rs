@@ -276,15 +276,16 @@ impl Client {
             Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL)
         };
         let permit = connections.acquire().await;
-        let mut upload_error = None;
+        let mut upload = None;
         if let Some(checkpoint) = checkpoint {
             let deadline = checkpoint.to_instant(pending.get_upload_deadline_ms());
             if let SendStatus::Uploading(_, envelope) = &entry.status
                 && Instant::now() < deadline
-                && let Err(error) = self.repeat_upload(id, pending, envelope, deadline).await?
+                && let Err(error) =
+                    upload.insert(self.repeat_upload(id, pending, envelope, deadline).await?)
                 && checkpoint.estimate_time_ms() < pending.get_slot_range_ms().end
             {
-                return Ok(match error {
+                return Ok(match error.take() {
                     Some(error) => TurnResult::Failed(id, get_retry_time(), Box::new(error.into())),
                     None => TurnResult::RetryAt(id, get_retry_time()),
                 });
@@ -297,9 +298,13 @@ impl Client {
         } else if let SendStatus::Uploading(_, envelope) = &entry.status {
             // The entry rejects it if the slot has closed.
             let deadline = Instant::now() + MAX_CALL_DURATION;
-            upload_error =
-                self.repeat_upload(id, pending, envelope, deadline).await?.err().flatten();
+            upload = Some(self.repeat_upload(id, pending, envelope, deadline).await?);
         }
+        let (pending, upload_error) = match upload {
+            Some(Ok(accepted)) => (accepted, None),
+            Some(Err(error)) if checkpoint.is_none() => (pending.clone(), error),
+            _ => (pending.clone(), None),
+        };
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
         let collected = pending.collect_receipt(&self.core, time_ms, permit).await;
         Ok(match collected.to_event() {
@@ -345,7 +350,7 @@ impl Client {
         Ok(self.profile.run_blocking(move |profile| profile.write(add_requests)).await?)
     }
 
-    /// The inner result is `Ok` if the entry mix has acknowledged `envelope`, and has no error if
+    /// The inner result is `Ok` if the network has acknowledged `envelope`, and has no error if
     /// another call has ended the send. Tries for one timeout at most.
     async fn repeat_upload(
         &self,
@@ -353,7 +358,7 @@ impl Client {
         pending: &PendingReceipt,
         envelope: &EncodedEnvelope,
         deadline: Instant,
-    ) -> Result<Result<(), Option<UploadError>>, Error> {
+    ) -> Result<Result<PendingReceipt, Option<UploadError>>, Error> {
         let commit_start = Instant::now();
         self.record_event(id, SendEvent::UploadRepeated).await?;
         // The original call may have reported the envelope as refused since it was listed.
@@ -373,7 +378,7 @@ impl Client {
         if let Ok(accepted) = &result {
             self.record_event(id, SendEvent::Acknowledged(Box::new(accepted.clone()))).await?;
         }
-        Ok(result.map(drop).map_err(Some))
+        Ok(result.map_err(Some))
     }
 }
 

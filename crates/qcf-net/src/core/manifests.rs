@@ -35,7 +35,8 @@ pub struct Resolution {
 
 impl Core {
     /// Asks once, on a connection of its own, and drops `guard` with it. `time_ms` is an agreed time that
-    /// has passed. The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole batch.
+    /// has passed. The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole batch, or
+    /// for a missing acceptance, which the servers know of.
     pub async fn resolve_envelope<G>(
         &self,
         envelope: &SentEnvelope,
@@ -44,11 +45,13 @@ impl Core {
     ) -> Resolution {
         let (operation, end_ms) = (self.start_operation(), envelope.get_slot().end_ms);
         // No block takes the envelope any more, so this only asks whether one has.
-        let accepted = match (end_ms..end_ms + WORK_LIFETIME_MS).contains(&time_ms) {
-            true if !envelope.is_accepted() => {
-                operation.request_acceptance(envelope, &Default::default()).await.ok()
-            }
-            _ => None,
+        let is_stored = (end_ms..end_ms + WORK_LIFETIME_MS).contains(&time_ms);
+        let (accepted, failure) = match is_stored && !envelope.is_accepted() {
+            true => match operation.request_acceptance(envelope, &Default::default()).await {
+                Ok(accepted) => (Some(accepted), None),
+                Err(error) => (None, Some(error)),
+            },
+            false => (None, None),
         };
         let envelope = accepted.as_ref().unwrap_or(envelope).clone();
         let manifest = operation.download_manifest(&envelope, time_ms).await;
@@ -62,6 +65,11 @@ impl Core {
             }
             Ok(Err(outcome)) => outcome,
             Err(error) => Outcome::Unknown(UnknownCause::Collection(MixError::from_timeout(error))),
+        };
+        let outcome = match (outcome, failure) {
+            // The servers have its acceptance, without which the receipt would convince nobody else.
+            (Outcome::Saved(_), Some(error)) => Outcome::Unknown(UnknownCause::Collection(error)),
+            (outcome, _) => outcome,
         };
         Resolution { outcome, accepted, traffic }
     }

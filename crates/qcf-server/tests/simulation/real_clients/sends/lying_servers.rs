@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use qcf_protocol::{
     ReadChunk, Rejection, Response,
-    mixing::{ManifestRange, MixingResponse},
+    mixing::{BatchId, ManifestRange, MixingResponse},
 };
 
 use super::*;
@@ -145,5 +145,35 @@ fn the_word_of_all_servers_does_not_make_a_delivered_send_refused() {
         assert_eq!(fetch_notes(cluster, &recipient).await, ["delivered"]);
         let sender = cluster.restart_user(sender);
         assert!(matches!(resolve_only_entry(cluster, &sender).await, SendStatus::Saved(_)));
+    });
+}
+
+/// All servers but one give this answer to each request for a manifest.
+struct OldState(Response);
+
+impl Interceptor for OldState {
+    fn alter_response(&self, server: usize, response: Response) -> Option<Response> {
+        let is_range = matches!(&response, Response::Mixing(it) if matches!(**it, MixingResponse::Manifests(_)));
+        match is_range && server > 0 {
+            true => Some(self.0.clone()),
+            false => Some(response),
+        }
+    }
+}
+
+#[test]
+fn an_old_state_in_which_the_batch_is_unfinished_withholds_no_receipt() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        let batch = BatchId { slot: 0, index: 0 };
+        let range = cluster.get_replica(0).unwrap().find_manifests(batch, batch).unwrap();
+        let response = Response::Mixing(Box::new(MixingResponse::Manifests(range)));
+        let sender = cluster.create_intercepted_user(Arc::new(OldState(response)));
+        for _ in 0..8 {
+            assert!(send_without_waiting(cluster, &sender, "note").await.is_accepted);
+        }
+        cluster.run_for(15_000).await;
+        let entries = cluster.run_client(TIMEOUT_MS, sender.resolve_outbox()).await.unwrap();
+        assert!(entries.iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
     });
 }

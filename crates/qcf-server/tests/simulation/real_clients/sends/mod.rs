@@ -13,7 +13,7 @@ use qcf_client::{
     SendOptions, SendReport, SendStatus,
 };
 use qcf_protocol::{
-    ReadRequest, Request,
+    Change, ReadRequest, Request,
     mixing::{MixingRequest, get_manifest_log},
 };
 use qcf_testing::{
@@ -156,5 +156,38 @@ fn senders_of_one_batch_read_the_same_range_and_name_no_mailbox() {
         let ranges = logs.map(list_ranges);
         assert!(matches!(ranges[0][..], [(log, ..)] if log == manifest_log), "{ranges:?}");
         assert!(ranges.iter().all(|other| *other == ranges[0]), "{ranges:?}");
+    });
+}
+
+#[test]
+fn a_manifest_of_several_chunks_is_downloaded_once() {
+    // 1,500 rows of cover, which are 47 parts.
+    Setup { cover_per_mailbox_per_hour: 300 * 3600, ..Setup::for_mixing(4) }.run(async |cluster| {
+        let log = Arc::new(RequestLog::default());
+        let sender = cluster.create_intercepted_user(log.clone());
+        expect_receipt(&send_note(cluster, &sender, "note").await);
+        let requests = log.0.lock();
+        let reads = Vec::from_iter(requests.iter().filter(|it| matches!(it, Request::Read(_))));
+        assert!(
+            matches!(reads[..], [Request::Read(ReadRequest::Range(range))] if range.end > 32),
+            "{reads:?}"
+        );
+    });
+}
+
+#[test]
+fn a_client_that_knows_only_the_separate_mixes_follows_the_change_to_server_mixing() {
+    Setup::for_real_clients(4).run(async |cluster| {
+        let mut proposal = cluster.create_change(None).proposal;
+        let settings = proposal.parameters.get_slot_settings();
+        proposal.parameters = proposal.parameters.with_server_mixing(settings);
+        cluster.clients.change =
+            Some(Change::create_approved(proposal, &cluster.keys.servers[..4]));
+        cluster
+            .wait_until("the change applies", 30_000, |it| it.network.get_config().epoch == 1)
+            .await;
+        let (recipient, sender) = (create_recipient(cluster).await, cluster.create_user());
+        expect_receipt(&send_note(cluster, &sender, "upgraded").await);
+        assert_eq!(fetch_notes(cluster, &recipient).await, ["upgraded"]);
     });
 }

@@ -237,3 +237,24 @@ fn an_accepted_send_outlasts_an_outage_beyond_its_expiry_and_no_search_refuses_i
         assert_eq!(fetch_notes(cluster, &recipient).await, ["delayed"]);
     });
 }
+
+#[test]
+fn a_receipt_waits_for_an_acceptance_that_the_servers_still_have() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        let link = Arc::new(LostUploads { is_forwarded: true, ..Default::default() });
+        let sender = cluster.create_intercepted_user(link.clone());
+        assert!(!send_without_waiting(cluster, &sender, "unconfirmed").await.is_accepted);
+        assert!(matches!(resolve_only_entry(cluster, &sender).await, SendStatus::Uploading(..)));
+
+        // Without a fresh checkpoint, the call repeats the upload before it collects.
+        link.is_healed.store(true, Relaxed);
+        cluster.crash_server(0).await;
+        cluster.crash_server(1).await;
+        let status = resolve_only_entry(cluster, &sender).await;
+        assert!(
+            matches!(&status, SendStatus::Saved(proof) if proof.is_transferable()),
+            "{status:?}"
+        );
+    });
+}

@@ -46,3 +46,33 @@ fn an_entry_of_a_manifest_proves_no_record_without_the_envelope_of_that_record()
         }
     });
 }
+
+#[test]
+fn a_receipt_file_verifies_across_changes_before_and_after_its_acceptance() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.start_server(4).await;
+        let sender = cluster.create_user();
+        for members in [None, None] {
+            apply_change(cluster, members).await;
+        }
+        assert!(send_without_waiting(cluster, &sender, "note").await.is_accepted);
+        for members in [None, Some(vec![4, 1, 2, 3]), None] {
+            apply_change(cluster, members).await;
+        }
+        assert!(matches!(resolve_only_entry(cluster, &sender).await, SendStatus::Saved(_)));
+        let network = sender.get_core().get_network();
+        let file =
+            get_only_entry(&sender).get_receipt(&network).unwrap().unwrap().to_file(&network);
+        assert_eq!(Vec::from_iter(file.transitions.iter().map(|it| it.get_epoch())), [2, 3, 4, 5]);
+        assert!(verify_bytes(cluster, &file.encode()).is_some());
+    });
+}
+
+async fn apply_change(cluster: &mut Cluster, members: Option<Vec<usize>>) {
+    let epoch = cluster.network.get_config().epoch;
+    cluster.propose_change(members);
+    cluster
+        .wait_until("the change applies", 60_000, |it| it.network.get_config().epoch > epoch)
+        .await;
+    cluster.wait_for_members().await;
+}
