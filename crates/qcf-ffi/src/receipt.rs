@@ -22,7 +22,8 @@ pub struct Receipt {
     pub signers: Vec<u16>,
     /// The agreed time by which the record was saved, in Unix milliseconds.
     pub time_ms: u64,
-    /// The receipt file, which anyone with the network file can verify.
+    /// The receipt file, which anyone with the network file can verify. Empty if the app never got
+    /// the envelope's acceptance; `search_unknown_record` then gets a file.
     pub encoded: Vec<u8>,
 }
 
@@ -61,7 +62,10 @@ impl Receipt {
             position: proof.position,
             signers: receipt.list_signers(),
             time_ms: proof.checkpoint.header.time_ms,
-            encoded: receipt.to_file(network).encode(),
+            encoded: match proof.is_transferable() {
+                true => receipt.to_file(network).encode(),
+                false => Vec::new(),
+            },
         }
     }
 }

@@ -1,5 +1,7 @@
 //! `qcf cluster` and `qcf demo`.
 
+mod server_mixing;
+
 use std::{
     fs,
     net::TcpListener,
