@@ -54,6 +54,14 @@ One hedged call for the range and the download would send up to 820 kB from two 
 shared cursor. Each chunk is checked against the claimed range as it arrives, so a liar cannot make the client read beyond the true manifest. A server's "unfinished" counts only under a checkpoint
 of the last 10 s. Otherwise a fast liar with an old state would win over half of all polls.
 
+## Tests
+
+`simulation/real_clients/sends` runs the real client against real replicas. With four checks removed in one build (the range's neighbours, the opened
+record, the checkpoint's age, and the search's skip), five tests failed. A sixth found a real defect: a call that repeated an upload collected with the state from before it, and so stored a receipt
+without the acceptance that it had just got.
+
+I also ran the existing end-to-end tests of the commands, codenames, links, page (without Chromium) and Python bindings once on clusters whose servers mix. Of 32, two failed, on the old wording of Accepted.
+
 ## Not done
 
 - A request and its backup are two submissions, with two downloads of the same manifest.

@@ -23,7 +23,7 @@ pub struct Receipt {
     /// The agreed time by which the record was saved, in Unix milliseconds.
     pub time_ms: u64,
     /// The receipt file, which anyone with the network file can verify. Empty if the app never got
-    /// the envelope's acceptance; `search_unknown_record` then gets a file.
+    /// the envelope's acceptance; `search_unknown_records` with its id then gets a file.
     pub encoded: Vec<u8>,
 }
 

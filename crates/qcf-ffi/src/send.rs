@@ -24,7 +24,7 @@ pub enum Outcome {
     Refused,
     /// It has no receipt yet. Do not send it again; `sync`, `watch` or `resolve_outbox` collects it.
     Unknown,
-    /// It may or may not have arrived, and no mix will give a receipt. Offer `search_unknown_records`
+    /// It may or may not have arrived, and the network will give no receipt. Offer `search_unknown_records`
     /// before the user sends it again, and advise another connection for that.
     Unresolvable,
 }
@@ -43,7 +43,7 @@ pub struct SendReport {
     pub receipt: Option<Receipt>,
     /// Present for a reply that was not refused.
     pub session_key: Option<Vec<u8>>,
-    /// Whether a mix has acknowledged the record, and the backup that it needs. That does not make it
+    /// Whether the network has acknowledged the record, and the backup that it needs. That does not make it
     /// saved.
     pub is_accepted: bool,
     /// If false, the codename may not restore this request until `back_up_requests` has run, or a later
@@ -53,18 +53,22 @@ pub struct SendReport {
     pub receipt_due_ms: Option<u64>,
     /// Like `get_privacy_warning`, for the slot that the record took.
     pub privacy_warning: Option<String>,
+    /// The indexes of the servers that signed the envelope's acceptance. They deliver the record with no
+    /// further step by the app. Absent before that, and on a network with separate mixes.
+    #[uniffi(default = None)]
+    pub acceptance_signers: Option<Vec<u16>>,
 }
 
 /// The steps of a send, in order.
 #[derive(uniffi::Enum)]
 pub enum SendProgress {
-    /// Getting a fresh checkpoint and a mix's offer.
+    /// Getting a fresh checkpoint, and the keys of a slot.
     Connecting,
     /// Doing the proof of work. Deleting the draft still cancels the send.
     Working { percent: u8 },
     /// The note is in this outbox entry, and may have left the device.
     Uploading { id: String },
-    /// A mix has the record on disk, and the backup that it needs, so the app may quit. It is not saved yet.
+    /// The network has the record on disk, and the backup that it needs, so the app may quit. It is not saved yet.
     Accepted { id: String, receipt_due_ms: u64 },
 }
 
@@ -88,7 +92,7 @@ pub struct OutboxEntry {
     pub session_key: Option<Vec<u8>>,
     /// Absent a month after the receipt, and for an entry that release 0.1 stored.
     pub note: Option<String>,
-    /// Whether it is saved, or a mix has acknowledged the record and the backup that it needs.
+    /// Whether it is saved, or the network has acknowledged the record and the backup that it needs.
     pub is_accepted: bool,
     /// Present for an unknown outcome, unless only `search_unknown_records` can resolve it.
     pub receipt_due_ms: Option<u64>,
@@ -131,7 +135,7 @@ impl Client {
     }
 
     /// Sends a draft, which need not have been saved. Without `waits_for_receipt`, it returns
-    /// `Unknown` once a mix has accepted the record.
+    /// `Unknown` once the network has accepted the record.
     #[uniffi::method(default(waits_for_receipt = true, listener = None))]
     pub async fn send_draft(
         &self,
@@ -225,6 +229,7 @@ impl SendReport {
             receipt,
             session_key: report.session_key.map(convert_key),
             is_accepted: report.is_accepted,
+            acceptance_signers: report.acceptance_signers,
             is_backed_up: report.is_backed_up,
             receipt_due_ms: report.receipt_due_ms,
             privacy_warning: report.privacy_warning.map(|warning| warning.to_string()),

@@ -55,6 +55,12 @@ pub fn check_receipt_path(path: &Path) -> Result<(), CommandError> {
 
 /// Replaces `path` atomically, with a file that only its owner can read.
 pub fn write_receipt(path: &Path, receipt: &Receipt, network: &Network) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        receipt.get_proof().is_transferable(),
+        "the record is saved, but without its acceptance nobody else can verify that; `qcf outbox \
+         --search {}` gets a receipt that they can, and shows the recipient's mailbox to a server",
+        receipt.compute_record_id()
+    );
     let bytes = receipt.to_file(network).encode();
     check_file_type(path)
         .and_then(|()| Ok(qcf_io::files::write_atomically(path, &bytes, 0o600)?))
