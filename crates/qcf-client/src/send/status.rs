@@ -44,7 +44,7 @@ pub struct PendingReceipt {
 }
 
 /// The bytes that every upload of one envelope repeats. Only its path decodes them. They are empty
-/// for a path that needs the envelope after its upload too, and so has it in its [`PathState`].
+/// for a path that needs the envelope after its upload too, and so has it in its `PathState`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncodedEnvelope(pub(super) Vec<u8>);
 
