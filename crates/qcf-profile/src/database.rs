@@ -11,7 +11,7 @@ use crate::{
     connection::{Location, SETTINGS},
     creation::{create_file, create_schema},
     database_file::is_absent,
-    disk_error::attribute_error,
+    disk_error::{attribute_error, describe_disk_error},
     error::NotDurable,
     journal::remove_foreign_journal,
     lock_wait::LockWait,
@@ -61,7 +61,7 @@ impl Database {
         // A restored copy may be in a directory of any mode. It must open even if that mode stays.
         let _ = restrict_directory(directory);
         let file = DatabaseFile::open(directory)?;
-        remove_foreign_journal(&file)?;
+        remove_foreign_journal(&file).map_err(describe_disk_error)?;
         let location = Location::File(Arc::new(file));
         let lock_wait = Arc::new(Mutex::new(LockWait::default().with_timeout(Duration::ZERO)));
         let connection = location.connect(lock_wait.clone())?;

@@ -12,7 +12,9 @@ use crate::ProfileErrorKind;
 /// Returns `kind`, or an I/O error in place of damage if the disk has failed a call of `connection`.
 pub(crate) fn attribute_error(connection: &Connection, kind: ProfileErrorKind) -> ProfileErrorKind {
     match (kind, get_last_errno(connection)) {
-        (ProfileErrorKind::Damaged(_), errno @ 1..) => describe_disk_error(errno),
+        (ProfileErrorKind::Damaged(_), errno @ 1..) => {
+            describe_disk_error(io::Error::from_raw_os_error(errno))
+        }
         (kind, _) => kind,
     }
 }
@@ -22,11 +24,10 @@ pub(crate) fn attribute_error(connection: &Connection, kind: ProfileErrorKind) -
 pub(crate) fn find_failed_read() -> Option<ProfileErrorKind> {
     const EIO: c_int = 5;
     (cfg!(unix) && io::Error::last_os_error().raw_os_error() == Some(EIO))
-        .then(|| describe_disk_error(EIO))
+        .then(|| describe_disk_error(io::Error::from_raw_os_error(EIO)))
 }
 
-fn describe_disk_error(errno: c_int) -> ProfileErrorKind {
-    let cause = io::Error::from_raw_os_error(errno);
+pub(crate) fn describe_disk_error(cause: io::Error) -> ProfileErrorKind {
     io::Error::other(format!(
         "disk I/O error: {cause}; the profile may be intact, so keep its files, check the disk and try again"
     ))
