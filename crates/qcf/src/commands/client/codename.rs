@@ -141,7 +141,7 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
 pub fn run_wipe(arguments: WipeArguments) -> CommandResult {
     let directory = arguments.profile.get_directory()?;
     let name = directory.display();
-    if !Profile::exists(directory) {
+    if !Profile::has_files(directory) {
         return Err(CommandError::bad_input(anyhow!("{name} holds no profile")));
     }
     let question = format!(
