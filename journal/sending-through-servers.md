@@ -62,6 +62,9 @@ without the acceptance that it had just got.
 
 I also ran the existing end-to-end tests of the commands, codenames, links, page (without Chromium) and Python bindings once on clusters whose servers mix. Of 32, two failed, on the old wording of Accepted.
 
+On 40 local servers (debug build, 1 s slots, a load of about 50 on 32 cores), eight sends were saved after 6.8 to 9.4 s, and three with 13 servers killed after 6.3 to 7.8 s. With 14 killed, one was refused
+after 12.0 s. Each received 71 to 135 kB, nearly all of it polls every 250 ms, which long slots do not have.
+
 ## Not done
 
 - A request and its backup are two submissions, with two downloads of the same manifest.

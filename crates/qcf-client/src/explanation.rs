@@ -21,7 +21,7 @@ const DIAL_REFUSAL_TEXT: &str = "qcf refuses to connect, because the profile on 
     profile, note its codename first.";
 const OVERLOAD_TEXT: &str = "The network's relays are overloaded at the moment. Try again later.";
 pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
-pub const NO_RECEIPT_TEXT: &str = "No mix will give a receipt, so it may or may not have arrived. If you \
+pub const NO_RECEIPT_TEXT: &str = "No receipt will come, so it may or may not have arrived. If you \
     send the note again, use another connection: whoever dropped it may be watching for that.";
 /// Belongs wherever the user may start a search.
 pub const SEARCH_TEXT: &str = "Before you send it again, you can search the recipient's mailbox for it, \

@@ -449,7 +449,7 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         Outcome::Refused(refusal) => ("refused", Exit::Refused, None, Some(refusal.to_string())),
         Outcome::Unknown(cause) => ("unknown", Exit::Unknown, None, Some(cause.to_string())),
         Outcome::Unresolvable => {
-            ("unknown", Exit::Unknown, None, Some("no mix will give a receipt".to_owned()))
+            ("unknown", Exit::Unknown, None, Some("no receipt will come".to_owned()))
         }
     };
     let signers = receipt.map(|it| it.list_signers()).or(report.acceptance_signers.clone());
