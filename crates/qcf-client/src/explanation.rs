@@ -1,9 +1,12 @@
 //! English sentences without protocol terms, which every interface shows for a send or an outage.
 
+mod hidden_characters;
+
 use std::time::{Duration, UNIX_EPOCH};
 
 use qcf_protocol::version::WIRE_VERSION;
 
+pub use self::hidden_characters::{HiddenCharacters, find_hidden_characters};
 use crate::{
     BackupStatus, OutboxEntry, Outcome, Profile, ProfileError, SearchResult, SendReport,
     SendStatus,

@@ -189,6 +189,12 @@ impl Client {
         Ok(self.inner.find_address_hint(&parse_address(&address)?).map(|hint| hint.to_string()))
     }
 
+    /// Returns a sentence if `note` has characters that its writer cannot see, such as a watermark. Show
+    /// it before the send, and have the user confirm. Uses no network.
+    pub fn find_note_hint(&self, note: String) -> Option<String> {
+        qcf_client::explanation::find_hidden_characters(&note).map(|hint| hint.to_string())
+    }
+
     /// Returns why this network does not hide a recipient from someone who watches the connection,
     /// if it does not. Show it before the user sends.
     pub fn get_privacy_warning(&self) -> Option<String> {

@@ -217,6 +217,8 @@ fn parse_link_or_bare(text: &str) -> Result<Address, AddressError> {
 /// UTS 46 allows punctuation and symbols, and maps some to letters, but no top-level domain has one.
 /// [`parse_bare`] accepts them, because stored addresses must still decode.
 fn parse_typed(text: &str) -> Result<Address, AddressError> {
+    // Input methods for Chinese and Japanese type these for the @ sign.
+    let text = &text.replace(['\u{ff20}', '\u{fe6b}'], "@");
     let address = parse_bare(text)?;
     let (domain, _) = idna::domain_to_unicode(address.get_domain());
     let top_level = domain.chars().rev().take_while(|c| *c != '.');

@@ -118,3 +118,12 @@ fn only_typed_top_level_domains_are_refused_for_a_symbol() {
         assert!(Address::parse(input).is_ok(), "{input}");
     }
 }
+
+#[test]
+fn full_width_at_sign_is_accepted_only_from_a_person() {
+    for text in ["kim\u{ff20}daily.example", "Kim <kim\u{fe6b}daily\u{ff0e}example>"] {
+        assert_eq!(Address::parse(text), Address::parse("kim@daily.example"), "{text}");
+    }
+    assert!(Address::from_header("kim\u{ff20}daily.example").is_err());
+    assert_eq!(Address::parse("kim\u{ff20}other.example@daily.example"), Err(MultipleAtSigns));
+}

@@ -5,6 +5,10 @@ use qcf_client::{
     Completeness, DeviceLabel, Digest, InboxSummary, KeyStatus, Mailbox, Message, MessageKind,
     SessionKey, Warning, WarningCause, core::NetworkHealth,
 };
+use qcf_protocol::{
+    LogId,
+    archive::{ARCHIVE_FLAG, is_archive},
+};
 
 pub const WIPE_CAVEAT: &str = "Flash storage, snapshots and backups may keep copies.";
 const SHORT_ID_LENGTH: usize = 8;
@@ -180,6 +184,16 @@ pub fn describe_health(health: &NetworkHealth) -> String {
 pub fn check_passphrase_characters(passphrase: &str) -> anyhow::Result<()> {
     qcf_io::files::check_text(passphrase)?;
     Ok(qcf_client::check_new_passphrase(passphrase)?)
+}
+
+/// The number of an archive is a flag plus the last period in which it is kept.
+pub fn describe_log(LogId { period, mailbox }: LogId) -> String {
+    match is_archive(period) {
+        true => {
+            format!("notice archive up to period {}, mailbox {mailbox}", period & !ARCHIVE_FLAG)
+        }
+        false => format!("period {period}, mailbox {mailbox}"),
+    }
 }
 
 pub fn encode_session_key(key: &SessionKey) -> String {

@@ -2,7 +2,7 @@
 
 use qcf_client::{
     Address, Client, Draft, Recipient,
-    explanation::{SAVED_COPY_TEXT, SEARCH_TEXT},
+    explanation::{SAVED_COPY_TEXT, SEARCH_TEXT, find_hidden_characters},
 };
 
 pub const CODENAME_ADVICE: &str = "With these words and the recipient's address, anyone can read \
@@ -48,6 +48,7 @@ pub fn describe_input_doubts(
     {
         sentences.extend(client.find_address_hint(&address).map(|hint| hint.to_string()));
     }
+    sentences.extend(find_hidden_characters(&draft.note).map(|hint| hint.to_string()));
     // A profile that cannot be read fails the send itself.
     if client.get_profile().has_saved_copy(draft).unwrap_or_default() {
         sentences.push(SAVED_COPY_TEXT.to_owned());

@@ -3,6 +3,7 @@
 use std::{borrow::Cow, fs::File, io};
 
 use rustix::termios::tcgetwinsize;
+use unicode_segmentation::UnicodeSegmentation;
 
 /// The process's own terminal, whatever its standard streams are redirected to.
 pub const TERMINAL_PATH: &str = "/dev/tty";
@@ -48,14 +49,22 @@ fn quote_rows(text: &str, prefix: &str, column_count: usize) -> String {
 }
 
 /// Returns `None` if `line` fits. Terminals disagree on the width of most characters beyond ASCII,
-/// so each counts as two columns.
+/// so each counts as two columns. Only a grapheme that is wider than a row is split.
 fn find_row_end(line: &str, max_width: usize) -> Option<usize> {
     let mut width = 0;
     let (end, _) = line.char_indices().find(|(offset, character)| {
         width += if character.is_ascii() { 1 } else { 2 };
         width > max_width && *offset > 0
     })?;
-    Some(line[..end].rfind(' ').map_or(end, |offset| offset + 1))
+    let (mut space_end, mut grapheme_end) = (None, None);
+    for (offset, grapheme) in line.grapheme_indices(true) {
+        match offset + grapheme.len() {
+            offset if offset > end => break,
+            offset if grapheme == " " => space_end = Some(offset),
+            offset => grapheme_end = Some(offset),
+        }
+    }
+    Some(space_end.or(grapheme_end).unwrap_or(end))
 }
 
 /// A pager or `tee` shows piped output on the process's terminal.
@@ -152,6 +161,20 @@ mod tests {
                 assert_eq!(String::from_iter(rows), escape_text(&note).replace('\t', TAB_SPACES));
             }
         }
+    }
+
+    #[test]
+    fn rows_end_between_graphemes() {
+        for grapheme in ["e\u{301}", "कि", "น้ำ", "🇩🇪", "👩\u{200d}💻", "\u{1112}\u{1161}\u{11ab}"]
+        {
+            for column_count in 10..=MAX_COLUMN_COUNT {
+                let text = quote_rows(&grapheme.repeat(40), "  | ", column_count);
+                let is_whole = |row: &str| row[4..].replace(grapheme, "").is_empty();
+                assert!(text.lines().all(is_whole), "{text}");
+            }
+        }
+        let text = quote_rows(&format!("a{}", "\u{301}".repeat(100)), "  | ", 20);
+        assert!(text.lines().all(|row| row.chars().count() <= 12), "{text}");
     }
 
     #[test]

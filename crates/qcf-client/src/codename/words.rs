@@ -14,6 +14,8 @@ const WORD_MASK: u128 = (1 << WORD_BITS) - 1;
 const CHECKSUM_BITS: usize = 20;
 /// These letters identify a word of the list.
 const PREFIX_LENGTH: usize = 4;
+/// A line of ten words with more that are not in the list is other text.
+const MAX_UNKNOWN_WORD_COUNT: usize = 2;
 
 /// The words that restore a profile's anonymous requests. Whoever has them, and the recipient's
 /// address, can read the replies and write as the source.
@@ -31,6 +33,8 @@ pub enum CodenameError {
     SwappedWords { position: usize },
     #[error("the codename has a wrong word, or its words are in the wrong order")]
     Checksum,
+    #[error("the text holds more than one codename")]
+    MultipleCodenames,
 }
 
 impl Codename {
@@ -40,12 +44,34 @@ impl Codename {
     }
 
     /// Accepts any case, any separators and numbering, and words that are cut to 4 letters or more.
+    /// Other text may surround them, as in the saved output of a command.
     pub fn parse(text: &str) -> Result<Self, CodenameError> {
         let text = Zeroizing::new(text.nfkc().flat_map(char::to_lowercase).collect::<String>());
-        let words: Vec<_> =
-            text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty()).collect();
+        let words = split_words(&text);
+        let mut found = words.windows(WORD_COUNT).filter_map(|window| {
+            let add_word = |codename: Self, (index, word): (usize, &&str)| {
+                Some(codename.with_word(index, find_word(word)?))
+            };
+            window.iter().enumerate().try_fold(Self(0), add_word).filter(Self::is_valid)
+        });
+        match found.next() {
+            Some(first) if found.all(|other| other == first) => Ok(first),
+            Some(_) => Err(CodenameError::MultipleCodenames),
+            None => {
+                let is_mistyped_codename = |words: &Vec<&str>| {
+                    let unknown_count = words.iter().filter(|it| find_word(it).is_none()).count();
+                    words.len() == WORD_COUNT && unknown_count <= MAX_UNKNOWN_WORD_COUNT
+                };
+                let line = text.split(['\n', ':', '"']).map(split_words).find(is_mistyped_codename);
+                Err(Self::find_error(&line.unwrap_or(words.clone())))
+            }
+        }
+    }
+
+    /// `words` are no valid codename.
+    fn find_error(words: &[&str]) -> CodenameError {
         if words.len() != WORD_COUNT {
-            return Err(CodenameError::WordCount(words.len()));
+            return CodenameError::WordCount(words.len());
         }
         let describe_word = |index: usize| CodenameError::WrongWord {
             position: index + 1,
@@ -53,24 +79,21 @@ impl Codename {
         };
         let mut codename = Self(0);
         for (index, word) in words.iter().enumerate() {
-            codename =
-                codename.with_word(index, find_word(word).ok_or_else(|| describe_word(index))?);
-        }
-        if codename.is_valid() {
-            return Ok(codename);
+            let Some(word) = find_word(word) else { return describe_word(index) };
+            codename = codename.with_word(index, word);
         }
         let is_swapped = |index: &usize| {
             let (first, second) = (codename.get_word(index - 1), codename.get_word(*index));
             codename.with_word(index - 1, second).with_word(*index, first).is_valid()
         };
         if let Some(position) = (1..WORD_COUNT).find(is_swapped) {
-            return Err(CodenameError::SwappedWords { position });
+            return CodenameError::SwappedWords { position };
         }
         let is_wrong =
             |index: &usize| (0..=WORD_MASK).any(|word| codename.with_word(*index, word).is_valid());
         match Vec::from_iter((0..WORD_COUNT).filter(is_wrong))[..] {
-            [index] => Err(describe_word(index)),
-            _ => Err(CodenameError::Checksum),
+            [index] => describe_word(index),
+            _ => CodenameError::Checksum,
         }
     }
 
@@ -107,6 +130,10 @@ fn append_checksum(entropy: u128) -> u128 {
         | u128::from(u32::from_be_bytes([a, b, c, d]) >> (32 - CHECKSUM_BITS))
 }
 
+fn split_words(text: &str) -> Vec<&str> {
+    text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty()).collect()
+}
+
 fn find_word(word: &str) -> Option<u128> {
     let is_match = |it: &&str| *it == word || (word.len() >= PREFIX_LENGTH && it.starts_with(word));
     Language::English.word_list().iter().position(is_match).map(|index| index as u128)
@@ -134,6 +161,26 @@ mod tests {
         ] {
             assert_eq!(Codename::parse(&text).as_ref(), Ok(&expected), "{text}");
         }
+    }
+
+    #[test]
+    fn words_are_found_in_the_saved_output_of_a_command() {
+        let (expected, other) = (Codename::parse(WORDS), Codename(append_checksum(1)).to_words());
+        for text in [
+            format!(
+                "{WORDS}\n\nWith these words, anyone can read your requests and write as you.\n"
+            ),
+            format!("Your codename: {WORDS}\r\nSaved for ada@news.example\r\n{WORDS}"),
+            format!(r#"{{"codename":"{WORDS}","missing_backups":[]}}"#),
+            format!("my secret word list\n{}\nkeep safe", WORDS.replace(' ', "\n")),
+        ] {
+            assert_eq!(Codename::parse(&text), expected, "{text}");
+        }
+        let error = Codename::parse(&format!("{WORDS}\n{}", *other)).unwrap_err();
+        assert!(error.to_string().contains("more than one codename"), "{error}");
+        let text = format!("Your codename: {}\nKeep it.", WORDS.replace("boss", "bos"));
+        let error = CodenameError::WrongWord { position: 3, word: "bos".into() };
+        assert_eq!(Codename::parse(&text), Err(error));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Read marks, reply deadlines, search and filters. None of it uses the network.
 
 mod search;
+mod spelling;
 
 use std::collections::HashSet;
 

@@ -1,6 +1,8 @@
 //! Likely mistakes in a recipient's address. A wrong address gets a receipt too, so only a check
 //! before the send can catch them.
 
+mod providers;
+
 use icu_properties::{
     CodePointMapData,
     props::{GeneralCategory, GeneralCategoryGroup},
@@ -8,16 +10,9 @@ use icu_properties::{
 use qcf_protocol::{Address, Parameters};
 use unicode_security::{GeneralSecurityProfile, MixedScript, skeleton};
 
+use self::providers::{find_broken_rule, is_provider_domain, suggest_provider_domain};
 use crate::{Client, Message, MessageKind};
 
-/// Widely used mail providers. Those that differ from another by one edit must both be listed.
-const PROVIDER_DOMAINS: &str = "aim.com aol.com comcast.net email.com fastmail.com fastmail.fm gmail.com gmx.at gmx.com \
-    gmx.de gmx.net googlemail.com hotmail.co.uk hotmail.com hotmail.de hotmail.fr icloud.com live.com mac.com \
-    mail.com mail.ru mailbox.org me.com msn.com outlook.com pm.me posteo.de posteo.net proton.me protonmail.ch \
-    protonmail.com riseup.net tuta.com tutanota.com web.de yahoo.co.uk yahoo.com yandex.com yandex.ru ymail.com \
-    zoho.com";
-/// One edit of a shorter name, such as `aol` or `live`, is often another organization's.
-const MIN_PROVIDER_NAME_LENGTH: usize = 5;
 const COMMON_TOP_LEVEL_DOMAINS: [&str; 6] = ["com", "org", "net", "edu", "gov", "example"];
 /// The real top-level domains of three or more letters that are one edit from a common one.
 const SIMILAR_TOP_LEVEL_DOMAINS: &str =
@@ -45,6 +40,8 @@ pub enum AddressHint {
          write it as its owner does."
     )]
     CapitalLetter { character: char },
+    #[error("The address may have a typo: its provider allows {rule} before the @ sign.")]
+    ProviderRule { rule: &'static str },
 }
 
 impl AddressHint {
@@ -64,8 +61,8 @@ impl Message {
 }
 
 impl Client {
-    /// Compares `recipient` with well-known domains and those that the network lists. Show the hint
-    /// before the send, and have the user confirm. Uses no network.
+    /// Compares `recipient` with large providers' addresses and the domains that the network lists. Show
+    /// the hint before a send or a registration, and have the user confirm. Uses no network.
     pub fn find_address_hint(&self, recipient: &Address) -> Option<AddressHint> {
         find_hint(recipient, &self.core.get_network().get_config().parameters)
     }
@@ -95,6 +92,9 @@ fn find_hint(address: &Address, parameters: &Parameters) -> Option<AddressHint> 
         .or_else(|| {
             (has_trailing_word(address.get_domain()) && !listed_domains.contains(&domain))
                 .then_some(AddressHint::AdjoiningText)
+        })
+        .or_else(|| {
+            Some(AddressHint::ProviderRule { rule: find_broken_rule(local_part, &domain)? })
         })
 }
 
@@ -162,23 +162,15 @@ fn find_look_alike_sign(local_part: &str) -> Option<char> {
 }
 
 fn suggest_domain(domain: &str, listed_domains: &[String]) -> Option<String> {
-    let providers = PROVIDER_DOMAINS.split_whitespace();
-    let listed_domains = listed_domains.iter().map(String::as_str);
-    if providers.clone().chain(listed_domains.clone()).any(|known| known == domain) {
+    if is_provider_domain(domain) || listed_domains.iter().any(|known| known == domain) {
         return None;
     }
     let is_one_edit = |left: &str, right: &str| strsim::osa_distance(left, right) == 1;
-    let (name, top_level) = domain.rsplit_once('.')?;
-    let is_provider_typo = |known: &&str| {
-        // Providers have the same name under many countries' domains.
-        let is_other_country =
-            top_level.len() == 2 && known.strip_prefix(name).is_some_and(|it| it.len() == 3);
-        known.find('.') >= Some(MIN_PROVIDER_NAME_LENGTH) && !is_other_country
-    };
-    let mut candidates = listed_domains.chain(providers.filter(is_provider_typo));
-    if let Some(known) = candidates.find(|known| is_one_edit(known, domain)) {
-        return Some(known.to_owned());
+    let listed_domain = listed_domains.iter().find(|known| is_one_edit(known, domain));
+    if let Some(known) = listed_domain.cloned().or_else(|| suggest_provider_domain(domain)) {
+        return Some(known);
     }
+    let (name, top_level) = domain.rsplit_once('.')?;
     if top_level.len() == 2 || SIMILAR_TOP_LEVEL_DOMAINS.split(' ').any(|real| real == top_level) {
         return None;
     }
@@ -274,6 +266,48 @@ mod tests {
         let parameters =
             Parameters { dkim_domains: ["mail.news.lan".to_owned()].into(), ..Parameters::new(1) };
         assert_eq!(find_hint(&Address::parse("ada@mail.news.lan").unwrap(), &parameters), None);
+    }
+
+    #[test]
+    fn domain_that_a_provider_does_not_have_gets_a_hint() {
+        for (domains, expected) in [
+            (
+                "gmail.de gmail.co.uk gmail.org gmail.com.br gmial.con gamil.co gmailll.com www.gmail.com",
+                "gmail.com",
+            ),
+            ("icloud.de iclould.con", "icloud.com"),
+            ("protonmail.org protomial.com", "protonmail.com"),
+            ("hotmail.org hotmale.com hotmial.con www.hotmail.com", "hotmail.com"),
+            ("hotmial.be", "hotmail.be"),
+            ("outlok.com.br", "outlook.com.br"),
+            ("yahooo.co.jp", "yahoo.co.jp"),
+        ] {
+            for domain in domains.split(' ') {
+                let hint = AddressHint::DomainTypo { suggested_domain: expected.to_owned() };
+                assert_eq!(
+                    find_hint_for(&format!("ada.lovelace@{domain}")),
+                    Some(hint),
+                    "{domain}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn local_part_that_its_provider_does_not_allow_gets_a_hint() {
+        let addresses = "ada_lovelace@gmail.com ada-lovelace@googlemail.com josé.garcia@gmail.com a.da@gmail.com \
+            ada.lovelace.countess.of.lovelace.byron@gmail.com o'brien@yahoo.com müller@gmx.de \
+            josé@hotmail.es ada#1@outlook.com +tips@proton.me";
+        for address in addresses.split_whitespace() {
+            let text = find_hint_for(address).map(|hint| hint.to_string()).unwrap_or_default();
+            assert!(text.contains("before the @ sign"), "{address}: {text}");
+        }
+        let addresses = "ada.lovelace+tips_1@gmail.com ada_l-1@outlook.de ada@yahoo.co.jp ada@email.cz ada@mail.de \
+            ada@foxmail.com ada@outlook.firm.com ada@proton.com ada@gmx.ch ada@yandex.kz ada@grail.org \
+            ada@lists.riseup.net ada@protonmail.ch ada@tutanota.de ada@outlet.com ada@fastmail.org";
+        for address in addresses.split_whitespace() {
+            assert_eq!(find_hint_for(address), None, "{address}");
+        }
     }
 
     #[test]

@@ -73,3 +73,22 @@ fn interrupt_at_a_prompt_restores_the_terminal() {
         assert_eq!(output.matches("next command").count(), 2, "no echo: {output}");
     }
 }
+
+#[test]
+fn note_with_hidden_characters_needs_a_confirmation() {
+    const NOTE: &str = "The plant closes\u{200b}\u{2060} in May";
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(REPORTER);
+    source.run(&["send", REPORTER, "--note", NOTE]).expect_error(2, "U+200B at position 17");
+    for (answer, exit_code) in [("n\r", 2), ("y\r", 0)] {
+        let mut terminal = Terminal::spawn(source.build_command(&["send", REPORTER]), 80);
+        terminal.wait_for_text("Type the note");
+        write!(terminal.input, "{NOTE}\r\x04").unwrap();
+        terminal.wait_for_text("2 invisible or control characters");
+        terminal.input.write_all(answer.as_bytes()).unwrap();
+        terminal.expect_exit(exit_code);
+    }
+    source.send(REPORTER, "می\u{200c}خواهم");
+    assert_eq!(reporter.fetch_notes(), [NOTE, "می\u{200c}خواهم"]);
+}

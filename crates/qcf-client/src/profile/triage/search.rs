@@ -6,17 +6,29 @@ use icu_properties::{
 };
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
+use super::spelling::unify_spellings;
+
+const ZERO_WIDTH_NON_JOINER: char = '\u{200c}';
+
 /// A text without the differences that a search ignores.
 pub(super) struct FoldedText {
     unaccented: String,
     /// `None` for ASCII, which has no accents.
     accented: Option<String>,
+    /// For a search word with a non-joiner, the same with the space that a keyboard without one types.
+    spaced: Option<String>,
 }
 
 /// Returns `None` if `text` has no word, or one that no note can hold: a word that folds to nothing,
 /// or starts with a mark.
 pub(super) fn parse_words(text: &str) -> Option<Vec<FoldedText>> {
-    let words = Vec::from_iter(text.split_whitespace().map(FoldedText::new));
+    let fold_word = |word: &str| FoldedText {
+        spaced: word
+            .contains(ZERO_WIDTH_NON_JOINER)
+            .then(|| FoldedText::new(&word.replace(ZERO_WIDTH_NON_JOINER, " ")).unaccented),
+        ..FoldedText::new(word)
+    };
+    let words = Vec::from_iter(text.split_whitespace().map(fold_word));
     let is_word = |word: &FoldedText| {
         word.unaccented.trim_start().starts_with(|first| !is_combining_mark(first))
     };
@@ -26,10 +38,10 @@ pub(super) fn parse_words(text: &str) -> Option<Vec<FoldedText>> {
 impl FoldedText {
     pub fn new(text: &str) -> Self {
         if text.is_ascii() {
-            return Self { unaccented: text.to_ascii_lowercase(), accented: None };
+            return Self { unaccented: text.to_ascii_lowercase(), accented: None, spaced: None };
         }
         let (mut accented, mut unaccented, mut base) = (String::new(), String::new(), ' ');
-        for character in list_characters(text) {
+        for character in unify_spellings(list_characters(text)) {
             let is_mark = is_combining_mark(character);
             if is_mark && is_accent(base, character) {
                 accented.push(character);
@@ -47,7 +59,11 @@ impl FoldedText {
             }
         }
         // Decomposed, a Hangul syllable would match the start of another.
-        Self { unaccented: unaccented.nfc().collect(), accented: Some(accented.nfc().collect()) }
+        Self {
+            unaccented: unaccented.nfc().collect(),
+            accented: Some(accented.nfc().collect()),
+            spaced: None,
+        }
     }
 
     pub fn as_str(&self) -> &str {
@@ -57,7 +73,7 @@ impl FoldedText {
     /// In Vietnamese the accents are tones and vowels, so a syllable that has any must have the same.
     pub fn contains_word(&self, word: &Self) -> bool {
         if !contains_letters(&self.unaccented, &word.unaccented) {
-            return false;
+            return word.spaced.as_ref().is_some_and(|it| contains_letters(&self.unaccented, it));
         }
         let is_vietnamese = (self.has_vietnamese_letter() || word.has_vietnamese_letter())
             && word.get_accented() != word.unaccented
@@ -132,16 +148,13 @@ fn is_accent(base: char, mark: char) -> bool {
     const GRAVE: char = '\u{300}';
     const ACUTE: char = '\u{301}';
     const DIAERESIS: char = '\u{308}';
-    const ARABIC_ALEF: char = '\u{627}';
     match CodePointMapData::<Script>::new().get(base) {
-        Script::Latin | Script::Greek | Script::Hebrew | Script::Syriac => true,
+        Script::Latin | Script::Greek | Script::Arabic | Script::Hebrew | Script::Syriac => true,
         Script::Cyrillic => match mark {
             GRAVE | ACUTE => !matches!(base, 'г' | 'к'),
             DIAERESIS => base == 'е',
             _ => false,
         },
-        // Writers omit vowel points, and the madda or hamza of an alef.
-        Script::Arabic => !matches!(mark, '\u{653}'..='\u{655}') || base == ARABIC_ALEF,
         _ => base.is_whitespace(),
     }
 }
@@ -204,6 +217,59 @@ mod tests {
             ("bribe", "bri\u{ad}be"),
         ] {
             assert!(is_found(first, second) && is_found(second, first), "{first} {second}");
+        }
+    }
+
+    #[test]
+    fn spellings_that_keyboards_of_one_script_produce_match() {
+        for (first, second) in [
+            ("\u{6a9}\u{631}\u{6cc}\u{645}", "\u{643}\u{631}\u{64a}\u{645}"),
+            ("مصطفى", "مصطفي"),
+            ("وزارة", "وزاره"),
+            ("شاہد", "شاهد"),
+            ("نامۀ", "نامه"),
+            ("مؤسسه", "موسسه"),
+            ("ٱلله", "الله"),
+            ("چرا؟", "چرا?"),
+            ("۱۴۰۳", "١٤٠٣"),
+            ("۱۴۰۳", "1403"),
+            ("२०२४", "2024"),
+            ("১৯৭১", "1971"),
+            ("๒๕๖๗", "2567"),
+            ("\u{95b}मीन", "जमीन"),
+            ("गाँव", "गांव"),
+            ("हिन्दी", "हिंदी"),
+            ("सम्पर्क", "संपर्क"),
+            ("\u{905}\u{93e}म", "आम"),
+            ("\u{905}\u{93e}\u{948}र", "और"),
+            ("ल\u{93e}\u{947}ग", "लोग"),
+            ("दुस\u{931}्या", "दुसर्\u{200d}या"),
+            ("\u{985}\u{9be}মি", "আমি"),
+            ("হঠাৎ", "হঠাত্\u{200d}"),
+            ("\u{a73}\u{a41}ਹ", "ਉਹ"),
+            ("ਪੰਜਾਬ", "ਪ\u{a02}ਜਾਬ"),
+            ("അവൻ", "അവന്\u{200d}"),
+            ("സർക്കാർ", "സര്\u{200d}ക്കാര്\u{200d}"),
+            ("എൻ്റെ", "എന്റെ"),
+            ("പൗരൻ", "പൌരൻ"),
+            ("ஸ்ரீ", "ஶ்ரீ"),
+            ("แดง", "เเดง"),
+            ("น้ำ", "น\u{e4d}\u{e49}า"),
+        ] {
+            assert!(is_found(first, second) && is_found(second, first), "{first} {second}");
+        }
+        assert!(is_found("می\u{200c}خواهم", "من می خواهم"));
+        for (word, note) in [
+            ("۱۴۰۳", "1404"),
+            ("پدر", "بدر"),
+            ("گل", "کل"),
+            ("می\u{200c}خواهم", "خواهم می"),
+            ("अन्य", "अंय"),
+            ("आम", "अमर"),
+            ("য়", "যে"),
+            ("ด", "ค"),
+        ] {
+            assert!(!is_found(word, note), "{word}");
         }
     }
 

@@ -21,7 +21,9 @@ use super::{
     render::{MessageJson, format_message, format_message_count},
 };
 use crate::{
-    describe::{describe_completeness, describe_deadline, format_short_id, format_time},
+    describe::{
+        describe_completeness, describe_deadline, describe_log, format_short_id, format_time,
+    },
     outcome::{CommandResult, Exit, Format, Report, print_warning, write_line},
     progress::Progress,
     runtime::block_on,
@@ -202,8 +204,10 @@ fn describe_read(profile: &Profile, read: &MailboxRead) -> String {
     let logs = read.logs.iter().map(|range| {
         let (log, positions) = (range.log, &range.positions);
         format!(
-            "\n  period {}, mailbox {}: read from position {} up to {}",
-            log.period, log.mailbox, positions.start, positions.end
+            "\n  {}: read from position {} up to {}",
+            describe_log(log),
+            positions.start,
+            positions.end
         )
     });
     match &read.failure {

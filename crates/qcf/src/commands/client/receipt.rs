@@ -16,7 +16,7 @@ use serde_json::json;
 use super::context::{ClientArguments, ProfileArguments, convert_error};
 use crate::{
     commands::output_file::{check_output_file, has_prefix},
-    describe::format_time,
+    describe::{describe_log, format_time},
     outcome::{CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic},
 };
 
@@ -69,12 +69,8 @@ pub fn write_receipt(path: &Path, receipt: &Receipt, network: &Network) -> anyho
 
 pub fn describe_receipt(receipt: &Receipt) -> String {
     let proof = receipt.get_proof();
-    let (period, mailbox, signer_count) =
-        (proof.log.period, proof.log.mailbox, receipt.list_signers().len());
-    format!(
-        "period {period}, mailbox {mailbox}, position {}, signed by {signer_count} servers",
-        proof.position
-    )
+    let (log, signer_count) = (describe_log(proof.log), receipt.list_signers().len());
+    format!("{log}, position {}, signed by {signer_count} servers", proof.position)
 }
 
 fn verify_file(path: &Path, network: &Network) -> CommandResult {

@@ -5,8 +5,8 @@ use serde::Serialize;
 
 use crate::{
     describe::{
-        describe_answer_state, describe_foreign_registration, describe_notice, encode_session_key,
-        format_short_id, format_time,
+        describe_answer_state, describe_foreign_registration, describe_log, describe_notice,
+        encode_session_key, format_short_id, format_time,
     },
     outcome::Format,
     terminal::quote_text,
@@ -117,8 +117,8 @@ pub fn format_message(message: &Message) -> String {
     let answer =
         describe_answer_state(message).map(|text| format!("\n  {text}")).unwrap_or_default();
     format!(
-        "{title}{mark}\n  id {id}\n  {time}period {}, mailbox {}, position {position}{answer}\n{body}",
-        log.period, log.mailbox
+        "{title}{mark}\n  id {id}\n  {time}{}, position {position}{answer}\n{body}",
+        describe_log(*log)
     )
 }
 
