@@ -14,6 +14,12 @@ use crate::{
     transport::ErrorKind,
 };
 
+/// For the deletion of a sent request or follow-up.
+pub const FOLLOW_UP_LOSS_TEXT: &str = "Without a request that you sent, you can no longer answer the \
+    replies to it with a follow-up.";
+/// For the deletion of a received request.
+pub const SOURCE_LOSS_TEXT: &str = "Once all of a source's requests are deleted, a later follow-up \
+    appears as a new anonymous request, and nothing shows that it is from the same source.";
 const SAVED_TEXT: &str =
     "The servers keep it for 30 days or more. That does not say whether anyone reads it.";
 const REFUSED_TEXT: &str = "Nothing will arrive, so it is safe to send again.";

@@ -23,6 +23,9 @@ pub struct Completeness {
     pub key_status: Option<KeyStatus>,
     /// Each stays until `dismiss_warning`.
     pub warnings: Vec<InboxWarning>,
+    /// Whether `list_devices` has every device that had registered by the last check.
+    #[uniffi(default = false)]
+    pub has_all_devices: bool,
 }
 
 /// How far one mailbox has been downloaded.
@@ -101,6 +104,7 @@ impl From<qcf_client::Completeness> for Completeness {
     fn from(completeness: qcf_client::Completeness) -> Self {
         Self {
             is_complete: completeness.is_complete(),
+            has_all_devices: completeness.has_all_devices(),
             checked_time_ms: completeness.get_checked_time_ms(),
             next_sync_ms: completeness.get_next_sync_ms(),
             deadline_ms: completeness.get_deadline_ms(),

@@ -16,17 +16,22 @@ pub struct Device {
     /// If false, warn the user.
     pub is_own: bool,
     pub is_this_profile: bool,
+    /// The agreed time from which requests are readable by it, which is before its registration.
+    #[uniffi(default = None)]
+    pub keys_start_ms: Option<u64>,
 }
 
 #[uniffi::export]
 impl Client {
-    /// Returns this profile, and each other device whose keys still open something. Uses no network.
+    /// Returns this profile, and each other device whose keys still open something. Say that the list
+    /// is incomplete unless the completeness has `has_all_devices`. Uses no network.
     pub async fn list_devices(&self) -> Result<Vec<Device>> {
         let convert_device = |device: qcf_client::Device| Device {
             id: device.label.id.to_string(),
             name: device.label.name,
             time_ms: device.time_ms,
             keys_end_ms: device.label.keys_end_ms,
+            keys_start_ms: device.keys_start_ms,
             is_own: device.is_own,
             is_this_profile: device.is_this_profile,
         };

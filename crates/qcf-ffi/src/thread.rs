@@ -38,6 +38,14 @@ impl Client {
             .await
     }
 
+    /// Returns a sentence for each way in which the deletion of `ids` would end follow-ups. Show them
+    /// before the deletion. Uses no network.
+    pub async fn list_deletion_warnings(&self, ids: Vec<String>) -> Result<Vec<String>> {
+        let ids = ids.iter().map(|id| parse_id(id)).collect::<Result<Vec<_>>>()?;
+        let texts = self.run_offline(move |profile| Ok(profile.list_deletion_warnings(&ids)?));
+        Ok(texts.await?.into_iter().map(str::to_owned).collect())
+    }
+
     /// Returns the requests that a codename has restored, which have no outbox entry. Uses no network.
     pub async fn list_restored_requests(&self) -> Result<Vec<SentNote>> {
         let requests = self.run_offline(|profile| Ok(profile.list_restored_requests()?)).await?;

@@ -2,8 +2,8 @@
 
 pub use qcf_client::explanation::{NO_QUORUM_TEXT, describe_outage, format_time};
 use qcf_client::{
-    Completeness, DeviceLabel, Digest, InboxSummary, KeyStatus, Mailbox, Message, MessageKind,
-    SessionKey, Warning, WarningCause, core::NetworkHealth,
+    Completeness, Device, DeviceLabel, Digest, InboxSummary, KeyStatus, Mailbox, Message,
+    MessageKind, SessionKey, Warning, WarningCause, core::NetworkHealth,
 };
 use qcf_protocol::{
     LogId,
@@ -125,14 +125,41 @@ pub fn describe_notice(message: &Message) -> Option<String> {
     Some(if is_own_device {
         format!("One of your devices registered the address at {time}: {label}.")
     } else if message.has_expired_keys {
-        format!("Another device registered this address at {time}: {label}. Its keys have run out.")
+        format!(
+            "Another device registered this address at {time}: {label}. Its keys have run out, but it \
+             keeps whatever it has read."
+        )
     } else {
         let end = device.keys_end_ms.map_or("its keys run out".to_owned(), format_time);
         format!(
             "Another device registered this address at {time}, and can read its requests until {end}: \
-             {label}. {UNKNOWN_DEVICE_ADVICE}"
+             {label}. It may already have read the requests that came before it registered. \
+             {UNKNOWN_DEVICE_ADVICE}"
         )
     })
+}
+
+/// Returns `None` for a device that the user knows.
+pub fn describe_exposure(device: &Device) -> Option<String> {
+    let start = device.keys_start_ms.map_or("before it registered".to_owned(), format_minute);
+    (!device.is_own).then(|| {
+        format!(
+            "Assume that it has read every request to this address since {start}, also those that \
+             came before it registered or that you have deleted. It can answer them as you."
+        )
+    })
+}
+
+/// Returns one sentence on whether the list of devices is complete.
+pub fn describe_device_list(completeness: &Completeness) -> String {
+    let own_mailbox = completeness.mailboxes.iter().find(|status| status.mailbox == Mailbox::Own);
+    match own_mailbox.and_then(|it| it.checked_time_ms).filter(|_| completeness.has_all_devices()) {
+        Some(time_ms) => format!("The list of devices is complete up to {}.", format_time(time_ms)),
+        None => {
+            "The list of devices may be incomplete: not all registration notices have been read."
+                .to_owned()
+        }
+    }
 }
 
 /// The id comes first, and the name is escaped, because a stranger may have chosen it.

@@ -11,7 +11,9 @@ use super::{
     DeviceLabel, Entry, Identity, Message, MessageKind, Profile, ProfileError, StorageResult,
     Transaction, ids::find_by_prefix, message_store::SummaryKind,
 };
-use crate::{Error, InputError};
+use crate::{
+    Client, Completeness, Error, FetchOptions, InputError, KeyStatus, Mailbox, MailboxState,
+};
 
 /// One registration of the profile's address. A renewal counts as a new device.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +28,10 @@ pub struct Device {
     pub is_own: bool,
     /// Also true of the profile's earlier registrations, which other devices list by their own ids.
     pub is_this_profile: bool,
+    /// The agreed time from which requests are readable by it, in Unix milliseconds. That is before its
+    /// registration. `None` until the profile has a checkpoint.
+    #[borsh(skip)]
+    pub keys_start_ms: Option<u64>,
 }
 
 /// The id of a registration by this profile whose notice has been delivered.
@@ -75,6 +81,7 @@ impl Device {
             last_period: *claim.get_periods(network).end(),
             is_own: true,
             is_this_profile: true,
+            keys_start_ms: None,
         }
     }
 
@@ -90,7 +97,12 @@ impl Device {
             last_period,
             is_own: is_own_device,
             is_this_profile: is_own_device,
+            keys_start_ms: None,
         })
+    }
+
+    fn get_first_period(&self) -> u32 {
+        self.last_period.saturating_sub(FUTURE_PERIOD_COUNT + 1)
     }
 
     /// Returns what stands for the device's notice once the user has deleted it.
@@ -104,7 +116,7 @@ impl Device {
             kind: MessageKind::Notice {
                 is_own_device: self.is_own,
                 time_s: (self.time_ms / 1000) as u32,
-                first_period: period.saturating_sub(1),
+                first_period: self.get_first_period(),
                 last_period: self.last_period,
             },
             time_ms: Some(self.time_ms),
@@ -119,11 +131,41 @@ impl Device {
     }
 }
 
+impl Completeness {
+    /// Returns whether the profile has read every notice up to its last check of the address's mailbox,
+    /// so that [`Profile::list_devices`] omits no device that had registered by then.
+    pub fn has_all_devices(&self) -> bool {
+        let holds_notices = |mailbox| matches!(mailbox, Mailbox::Own | Mailbox::NoticeArchive);
+        self.untried_record_count == 0
+            && self.key_status != Some(KeyStatus::Expired)
+            && !self.warnings.iter().any(|warning| holds_notices(warning.mailbox))
+            && self.mailboxes.iter().all(|status| {
+                !holds_notices(status.mailbox) || status.state == MailboxState::Checked
+            })
+    }
+}
+
+impl Client {
+    /// Reads the notices of the devices that registered before this one. Call it after a registration.
+    /// If it fails, the archive stays unchecked, and the next fetch or sync reads it.
+    pub async fn fetch_earlier_notices(&self) -> Result<(), Error> {
+        let options = FetchOptions::default().with_mailbox(Mailbox::NoticeArchive);
+        Box::pin(self.clone().without_message_reports().fetch(&options)).await.map(drop)
+    }
+}
+
 impl Profile {
     /// Returns this profile's latest registration, and then each other one whose keys still open a
-    /// retained period, newest first. It is as complete as the inbox.
+    /// retained period, newest first. Show [`Completeness::has_all_devices`] beside it.
     pub fn list_devices(&self) -> Result<Vec<Device>, ProfileError> {
-        self.read(|transaction| transaction.list_devices())
+        self.read(|transaction| {
+            let schedule = transaction.get_agreed_time()?.map(|time| time.schedule);
+            let add_start = |device: Device| Device {
+                keys_start_ms: schedule.map(|it| it.get_period_start_ms(device.get_first_period())),
+                ..device
+            };
+            Ok(transaction.list_devices()?.into_iter().map(add_start).collect())
+        })
     }
 
     /// Sets whether the user knows the devices whose ids start with `prefixes`, which ends or renews
@@ -232,6 +274,7 @@ impl Transaction<'_> {
             last_period,
             is_own: true,
             is_this_profile: true,
+            keys_start_ms: None,
         })))
     }
 

@@ -1,6 +1,37 @@
 //! Decides [`Message::is_follow_up`], whatever the order in which a thread's requests arrive.
 
-use super::{Identity, InboxEntry, Message, MessageKind, StorageResult, Transaction};
+use std::collections::HashSet;
+
+use qcf_protocol::Digest;
+
+use super::{
+    Identity, InboxEntry, Message, MessageKind, Profile, ProfileError, SentRequest, StorageResult,
+    Transaction, message_store::SummaryKind,
+};
+use crate::explanation::{FOLLOW_UP_LOSS_TEXT, SOURCE_LOSS_TEXT};
+
+impl Profile {
+    /// Returns a sentence for each way in which the deletion of `ids` would end follow-ups. Show them
+    /// before the deletion.
+    pub fn list_deletion_warnings(
+        &self,
+        ids: &[Digest],
+    ) -> Result<Vec<&'static str>, ProfileError> {
+        let ids = HashSet::<_>::from_iter(ids);
+        self.read(|transaction| {
+            let ends_follow_ups =
+                transaction.list::<SentRequest>()?.iter().any(|it| ids.contains(&it.id));
+            let requests = transaction.select_summaries(|it| it.kind == SummaryKind::Request)?;
+            let (deleted, kept): (Vec<_>, Vec<_>) =
+                requests.into_iter().partition(|it| ids.contains(&it.id));
+            let kept_tags = HashSet::<_>::from_iter(kept.iter().map(|it| it.thread_tag));
+            let forgets_source = deleted.iter().any(|it| !kept_tags.contains(&it.thread_tag));
+            let texts =
+                [(ends_follow_ups, FOLLOW_UP_LOSS_TEXT), (forgets_source, SOURCE_LOSS_TEXT)];
+            Ok(texts.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect())
+        })
+    }
+}
 
 impl Message {
     /// Orders the messages of one mailbox as the servers agreed.

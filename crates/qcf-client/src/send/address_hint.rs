@@ -11,7 +11,7 @@ use qcf_protocol::{Address, Parameters};
 use unicode_security::{GeneralSecurityProfile, MixedScript, skeleton};
 
 use self::providers::{find_broken_rule, is_provider_domain, suggest_provider_domain};
-use crate::{Client, Message, MessageKind};
+use crate::{Client, Message, MessageKind, ProfileError};
 
 const COMMON_TOP_LEVEL_DOMAINS: [&str; 6] = ["com", "org", "net", "edu", "gov", "example"];
 /// The real top-level domains of three or more letters that are one edit from a common one.
@@ -62,9 +62,20 @@ impl Message {
 
 impl Client {
     /// Compares `recipient` with large providers' addresses and the domains that the network lists. Show
-    /// the hint before a send or a registration, and have the user confirm. Uses no network.
+    /// the hint before the send, and have the user confirm. Uses no network.
     pub fn find_address_hint(&self, recipient: &Address) -> Option<AddressHint> {
         find_hint(recipient, &self.core.get_network().get_config().parameters)
+    }
+
+    /// Like [`Self::find_address_hint`], unless the profile has registered `address` or has begun to.
+    pub fn find_registration_hint(
+        &self,
+        address: &Address,
+    ) -> Result<Option<AddressHint>, ProfileError> {
+        let unfinished = self.get_profile().get_unfinished_registration()?.map(|it| it.address);
+        let is_known =
+            [self.get_profile().get_address()?, unfinished].contains(&Some(address.clone()));
+        Ok(self.find_address_hint(address).filter(|_| !is_known))
     }
 }
 

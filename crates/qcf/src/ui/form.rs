@@ -23,9 +23,9 @@ impl PostedForm {
         self.fields.get(name).map(|text| text.replace("\r\n", "\n")).unwrap_or_default()
     }
 
-    /// Returns the field names that are ids, as those of checked boxes are.
-    pub fn list_ids(&self) -> Vec<Digest> {
-        self.fields.keys().filter_map(|name| name.parse().ok()).collect()
+    /// Returns the ids that follow `prefix` in a field name, as those of checked boxes do.
+    pub fn list_ids(&self, prefix: &str) -> Vec<Digest> {
+        self.fields.keys().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect()
     }
 
     pub fn has_field(&self, name: &str) -> bool {

@@ -53,11 +53,11 @@ impl Guard {
         }
     }
 
-    pub fn get_launch_url(&self) -> String {
+    pub fn get_address_url(&self) -> String {
         format!("http://{}/{}/", self.address, self.token)
     }
 
-    pub fn get_tunnel_url(&self) -> String {
+    pub fn get_named_url(&self) -> String {
         format!("http://{}:{}/{}/", self.tunnel_host_name, self.address.port(), self.token)
     }
 

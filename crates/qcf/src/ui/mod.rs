@@ -17,12 +17,18 @@ mod registration;
 mod searches;
 mod unsaved_text;
 
-use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use axum::{Router, http::Uri, middleware, response::Redirect, routing::get};
 use futures::future::try_join_all;
 use qcf_client::{Client, Error, Profile};
+use rustix::io::Errno;
 use tokio::{net::TcpListener, sync::Notify, time::sleep};
 
 use self::{
@@ -38,6 +44,7 @@ const SHUTDOWN_DELAY: Duration = Duration::from_secs(2);
 pub struct Ui {
     listeners: Vec<TcpListener>,
     guard: Guard,
+    has_random_address: bool,
 }
 
 /// What the pages share.
@@ -62,30 +69,39 @@ impl Ui {
     /// service worker that another local user installed there would read the token. A random port
     /// alone is too little, since one page can install workers on thousands of them.
     ///
-    /// With a `fixed_port`, also binds to it on 127.0.0.1, where tunnels connect.
+    /// With a `fixed_port`, also binds to it on `localhost`, where tunnels connect. A system that has
+    /// only 127.0.0.1, as macOS does, gets those listeners alone, and its new origin from a random name.
     pub async fn bind(fixed_port: Option<u16>) -> anyhow::Result<Self> {
-        let bind_listener = async |address: Ipv4Addr, port: u16| {
-            let listener = TcpListener::bind((address, port)).await;
-            listener.with_context(|| format!("cannot listen on {address}:{port}"))
-        };
         let random_address = Ipv4Addr::from_bits(rand::random_range(0x7f01_0000..0x7fff_ffff));
-        let listener = bind_listener(random_address, fixed_port.unwrap_or(0)).await?;
-        let address = listener.local_addr()?;
-        let mut listeners = vec![listener];
-        if fixed_port.is_some() {
-            listeners.push(bind_listener(Ipv4Addr::LOCALHOST, address.port()).await?);
+        let mut port = fixed_port.unwrap_or(0);
+        let mut listeners = Vec::from_iter(bind_if_assigned(random_address.into(), port).await?);
+        let has_random_address = !listeners.is_empty();
+        if fixed_port.is_some() || !has_random_address {
+            // A browser resolves a name under `.localhost` to either, so nobody else may have one.
+            for address in [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()] {
+                if let Some(listener) = listeners.first() {
+                    port = listener.local_addr()?.port();
+                }
+                listeners.extend(bind_if_assigned(address, port).await?);
+            }
         }
-        Ok(Self { listeners, guard: Guard::new(address) })
+        let address = listeners.first().context("the loopback interface is down")?.local_addr()?;
+        Ok(Self { listeners, guard: Guard::new(address), has_random_address })
     }
 
-    /// Returns a URL with a new origin that browsers resolve to 127.0.0.1, if the port is fixed.
+    /// Returns a URL with a new origin that browsers resolve to `localhost`, if the port is fixed and
+    /// the launch URL is another.
     pub fn get_tunnel_url(&self) -> Option<String> {
-        (self.listeners.len() > 1).then(|| self.guard.get_tunnel_url())
+        (self.has_random_address && self.listeners.len() > 1).then(|| self.guard.get_named_url())
     }
 
     /// Returns the URL with the token, which gives full access to the profile.
     pub fn get_launch_url(&self) -> String {
-        self.guard.get_launch_url()
+        if self.has_random_address {
+            self.guard.get_address_url()
+        } else {
+            self.guard.get_named_url()
+        }
     }
 
     /// Serves the pages, and fetches each mailbox about every `mean_interval`, until the future is
@@ -135,5 +151,17 @@ impl App {
     ) -> Result<T, PageError> {
         let profile = self.client.get_profile().clone();
         Ok(qcf_client::blocking::run_blocking(move || task(&profile)).await?)
+    }
+}
+
+/// Returns `None` if no interface has `address`.
+async fn bind_if_assigned(address: IpAddr, port: u16) -> anyhow::Result<Option<TcpListener>> {
+    let address = SocketAddr::new(address, port);
+    let is_unassigned = |error: &io::Error| {
+        matches!(Errno::from_io_error(error), Some(Errno::ADDRNOTAVAIL | Errno::AFNOSUPPORT))
+    };
+    match TcpListener::bind(address).await {
+        Err(ref error) if is_unassigned(error) => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot listen on {address}")),
     }
 }

@@ -75,10 +75,14 @@ impl Polling {
         Ok(())
     }
 
-    /// Also makes those checks of `completeness` due that are too old for the label.
+    /// Makes those checks of `completeness` due that are too old for a running page.
+    pub fn expire_checks(&self, completeness: &mut Completeness) {
+        completeness.expire_checks(self.get_max_age());
+    }
+
+    /// Also applies [`Self::expire_checks`].
     pub fn decide_label(&self, completeness: &mut Completeness) -> Label {
-        let max_age = self.mean_interval.max(Duration::from_secs(5)) * MAX_FRESH_INTERVALS;
-        completeness.expire_checks(max_age);
+        self.expire_checks(completeness);
         match &*self.last_fetch.lock() {
             _ if completeness.mailboxes.is_empty() && completeness.is_complete() => {
                 Label::NoMailbox
@@ -96,7 +100,7 @@ impl Polling {
             _ if completeness.get_freshness() == Freshness::Stale => Label::Checking,
             _ if completeness.mailboxes.is_empty() => Label::Incomplete,
             LastFetch::None => Label::Checking,
-            LastFetch::Ended(time) if time.elapsed().is_ok_and(|age| age > max_age) => {
+            LastFetch::Ended(time) if time.elapsed().is_ok_and(|age| age > self.get_max_age()) => {
                 Label::Stale {
                     cause: Some("The last check is too old: press Check now.".to_owned()),
                 }
@@ -104,6 +108,10 @@ impl Polling {
             LastFetch::Ended(_) if completeness.is_complete() => Label::Fresh,
             LastFetch::Ended(_) => Label::Incomplete,
         }
+    }
+
+    fn get_max_age(&self) -> Duration {
+        self.mean_interval.max(Duration::from_secs(5)) * MAX_FRESH_INTERVALS
     }
 
     fn record_end(&self) {

@@ -22,6 +22,8 @@ use crate::describe::{NO_QUORUM_TEXT, describe_outage};
 const MAX_QUEUED_PASTE_COUNT: usize = 8;
 /// A form's response waits until the registration has been unchanged for this many round trips.
 const SETTLE_ROUND_TRIPS: u32 = 10;
+/// The background fetches continue where this one stops.
+const NOTICE_FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Registration {
@@ -77,6 +79,10 @@ impl Registration {
                 });
             };
             let result = client.register(&address, proof, &options, on_event).await;
+            if result.is_ok() {
+                // The list of devices says if this fails.
+                let _ = timeout(NOTICE_FETCH_TIMEOUT, client.fetch_earlier_notices()).await;
+            }
             sender.send_modify(|status| {
                 status.result = Some(result.map(drop).map_err(describe_error))
             });

@@ -121,6 +121,8 @@ def send_request(page: Page) -> None:
     expect(page.get_by_label("To")).to_have_value(ADDRESS)
     expect(page.get_by_label("Note")).to_have_value(NOTE)
     click(page, "Send")
+    expect(page.get_by_role("alert")).to_contain_text("U+202E")
+    click(page, "Send anyway")
     expect(page.get_by_role("status")).to_contain_text("Saved")
     with page.expect_download() as download:
         page.get_by_text("Download the receipt").click()

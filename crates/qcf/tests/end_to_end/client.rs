@@ -46,7 +46,7 @@ fn request_is_saved_fetched_answered_and_deleted() {
         (register_client(&cluster, "reporter", ADA), cluster.create_client("source"));
     let receipt_path = cluster.get_path("receipt");
     let send = source
-        .build_command(&["send", "Ada <ADA@News.Example>"])
+        .build_command(&["send", "Ada <ADA@News.Example>", "--yes"])
         .with_option("--receipt", &receipt_path);
     let sent = send.with_stdin(format!("\u{feff}{NOTE}\r\n").as_bytes()).run_json().expect_json(0);
     assert_eq!((&sent["outcome"], &sent["address"]), (&json!("saved"), &json!(ADA)));

@@ -19,6 +19,8 @@ mod failing_read;
 mod failing_sync;
 mod fixtures;
 mod founding;
+#[cfg(target_os = "linux")]
+mod inbox;
 mod links;
 #[cfg(target_os = "linux")]
 mod listing;

@@ -119,6 +119,8 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
     })?;
     let entries = list_entries(client.get_profile(), &report.request_ids).map_err(convert_error)?;
     let (entries, mut texts) = render_entries(&entries);
+    let hint =
+        client.find_address_hint(&address).map(|hint| format!(" {hint}")).unwrap_or_default();
     let address = address.as_str();
     texts.push(match (is_fresh, report.request_ids.len()) {
         (false, _) if arguments.temporary => "More requests or replies may exist. Run the command \
@@ -127,7 +129,9 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
         (false, _) => {
             "More requests or replies may exist. Run the command again to continue.".to_owned()
         }
-        (true, 0) => format!("This codename has no request to {address}. {NO_BACKUP_FOUND_ADVICE}"),
+        (true, 0) => {
+            format!("This codename has no request to {address}.{hint} {NO_BACKUP_FOUND_ADVICE}")
+        }
         (true, count) => {
             format!("Found {count} of your requests to {address}. {RESTORED_OUTCOME_TEXT}")
         }

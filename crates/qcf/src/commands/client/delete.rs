@@ -1,14 +1,17 @@
 //! `qcf delete`.
 
+use anyhow::anyhow;
 use clap::Args;
-use qcf_client::{Error, InputError};
+use qcf_client::{Digest, Error, InputError, Profile};
 use serde_json::json;
 
 use super::{
     context::{ProfileArguments, convert_error},
     filter::FilterArguments,
+    input::{ask_confirmation, is_interactive},
+    render::{format_message, format_message_count},
 };
-use crate::outcome::{CommandError, CommandResult, Report};
+use crate::outcome::{CommandError, CommandResult, Report, print_diagnostic, print_warning};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -20,6 +23,9 @@ pub struct Arguments {
         conflicts_with = "FilterArguments"
     )]
     ids: Vec<String>,
+    /// On a terminal, do not ask before deleting by a filter, or ending the follow-ups of a thread
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     filter: FilterArguments,
     #[command(flatten)]
@@ -29,6 +35,19 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let profile = arguments.profile.open_profile()?;
     let ids = arguments.filter.select_ids(&profile, &arguments.ids)?;
+    // Another row's damage must not prevent a deletion.
+    let warnings = profile.list_deletion_warnings(&ids).unwrap_or_default();
+    let question = match is_interactive() && !arguments.yes {
+        true => prepare_question(&profile, &ids, arguments.ids.is_empty(), !warnings.is_empty()),
+        false => Ok(None),
+    };
+    let question = question.map_err(convert_error)?;
+    warnings.iter().for_each(print_warning);
+    if let Some(question) = question
+        && !ask_confirmation(&question)?
+    {
+        return Err(CommandError::bad_input(anyhow!("nothing was deleted")));
+    }
     let deletion = profile.delete_all(&ids).map_err(|error| match error {
         Error::Input(InputError::DraftAlreadySent { .. }) => CommandError::bad_input(
             anyhow::Error::new(error).context("it is too late to cancel, and nothing was deleted"),
@@ -57,5 +76,30 @@ pub fn run(arguments: Arguments) -> CommandResult {
         "cancelled": deletion.cancelled_ids,
         "not_withdrawn": deletion.not_withdrawn_ids,
     });
-    Ok(Report::new(json, text))
+    Ok(Report::new(json, if ids.is_empty() { "No message matches.".to_owned() } else { text }))
+}
+
+/// Lists the messages that a filter has selected. Returns `None` for ids that the user has named,
+/// unless their deletion ends the follow-ups of a thread with an answer.
+fn prepare_question(
+    profile: &Profile,
+    ids: &[Digest],
+    is_filtered: bool,
+    has_warnings: bool,
+) -> Result<Option<String>, Error> {
+    if is_filtered {
+        for message in profile.get_messages(ids)?.iter().rev() {
+            print_diagnostic(&format!("{}\n", format_message(message)));
+        }
+        let count = format_message_count(ids.len(), "");
+        return Ok((!ids.is_empty()).then(|| format!("Delete {count}, listed above?")));
+    }
+    for id in ids.iter().filter(|_| has_warnings) {
+        if let Some(thread_id) = profile.get_thread_id(id)?
+            && profile.list_thread(&thread_id)?.len() > 1
+        {
+            return Ok(Some("Delete anyway?".to_owned()));
+        }
+    }
+    Ok(None)
 }

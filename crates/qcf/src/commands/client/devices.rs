@@ -6,7 +6,10 @@ use serde_json::json;
 
 use super::context::{ProfileArguments, convert_error};
 use crate::{
-    describe::{UNKNOWN_DEVICE_ADVICE, describe_completeness, describe_device, format_time},
+    describe::{
+        UNKNOWN_DEVICE_ADVICE, describe_completeness, describe_device, describe_device_list,
+        describe_exposure, format_time,
+    },
     outcome::{CommandResult, Report},
 };
 
@@ -40,12 +43,14 @@ pub fn run(arguments: Arguments) -> CommandResult {
             "is_own": device.is_own,
             "is_this_profile": device.is_this_profile,
             "time_ms": device.time_ms,
+            "keys_start_ms": device.keys_start_ms,
             "keys_end_ms": device.label.keys_end_ms,
         })
     };
     let json = json!({
         "devices": Vec::from_iter(devices.iter().map(encode_device)),
         "is_complete": completeness.is_complete(),
+        "has_all_devices": completeness.has_all_devices(),
         "checked_time_ms": completeness.get_checked_time_ms(),
     });
     let mut paragraphs: Vec<_> = devices.iter().enumerate().map(format_device).collect();
@@ -55,7 +60,11 @@ pub fn run(arguments: Arguments) -> CommandResult {
     }
     paragraphs.push(match devices.is_empty() {
         true => "The profile has no registered address.".to_owned(),
-        false => describe_completeness(&completeness),
+        false => format!(
+            "{}\n{}",
+            describe_device_list(&completeness),
+            describe_completeness(&completeness)
+        ),
     });
     Ok(Report::new(json, paragraphs.join("\n\n")))
 }
@@ -70,5 +79,6 @@ fn format_device((index, device): (usize, &Device)) -> String {
     let end =
         device.label.keys_end_ms.map(|it| format!(", reads requests until {}", format_time(it)));
     let (label, time) = (describe_device(&device.label), format_time(device.time_ms));
-    format!("{state}: {label}\n  registered {time}{}", end.unwrap_or_default())
+    let exposure = describe_exposure(device).map(|text| format!("\n  {text}")).unwrap_or_default();
+    format!("{state}: {label}\n  registered {time}{}{exposure}", end.unwrap_or_default())
 }

@@ -2,12 +2,12 @@
 
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
-use qcf_client::{Device, Digest};
+use qcf_client::{Completeness, Device, Digest};
 use serde::Deserialize;
 
 use super::{AppState, Query};
 use crate::{
-    describe::{format_device_id, format_minute},
+    describe::{describe_device_list, describe_exposure, format_device_id, format_minute},
     ui::{
         format::render_line,
         layout::{PageResult, Tone, render_action, render_badge},
@@ -28,10 +28,15 @@ pub async fn mark_device(
     Ok(Redirect::to("register").into_response())
 }
 
-pub fn render_devices(devices: &[Device]) -> Markup {
+pub fn render_devices(devices: &[Device], completeness: &Completeness) -> Markup {
     html! {
         @if !devices.is_empty() {
             h2 #devices { "Devices that can read your requests" }
+            @if completeness.has_all_devices() {
+                p.hint { (describe_device_list(completeness)) }
+            } @else {
+                .banner.caution { p { (describe_device_list(completeness)) } (render_action("fetch?next=register", "Check now")) }
+            }
             p.hint { "Anyone can choose any name. Before you trust a device, compare its id with the one that it shows for itself." }
             @for (index, device) in devices.iter().enumerate() { (render_device(device, index == 0)) }
         }
@@ -56,6 +61,7 @@ fn render_device(device: &Device, is_first: bool) -> Markup {
                 "Registered " (format_minute(device.time_ms))
                 @if let Some(end_ms) = device.label.keys_end_ms { ", reads requests until " (format_minute(end_ms)) }
             }
+            @if let Some(text) = describe_exposure(device) { p { (text) } }
             @if let Some(text) = action {
                 (render_action(&format!("mark-device?id={}&is_own={}", device.label.id, !device.is_own), text))
             }

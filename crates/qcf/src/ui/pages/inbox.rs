@@ -5,9 +5,11 @@ use std::collections::HashSet;
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
 use qcf_client::{Completeness, Error, InboxFilter, InputError, Message};
+use serde::Deserialize;
 
 use super::{
     AppState, IdQuery, Query,
+    bulk::{INCLUDED_PREFIX, SHOWN_PREFIX},
     inbox_view::{Category, InboxView},
     message::{render_body, render_title},
 };
@@ -18,10 +20,19 @@ use crate::{
     ui::{
         form::PostedForm,
         format::{format_count, format_short_id, render_line, render_time},
-        layout::{PageResult, Section, Tone, render_action, render_badge, render_banner},
+        layout::{
+            PageResult, Section, Tone, find_section_link, render_action, render_badge,
+            render_banner,
+        },
         polling::Label,
     },
 };
+
+#[derive(Deserialize)]
+pub struct FetchQuery {
+    /// The link of the section to return to, in place of the inbox.
+    next: Option<String>,
+}
 
 pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageResult {
     let filter = view.get_filter(&app)?;
@@ -43,6 +54,7 @@ pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageRes
     let view = view.with_offset(list_id, offset);
     let selection = (offset == 0 && !selectable_ids.is_empty())
         .then(|| (app.message_lists.add_list(&selectable_ids), selectable_ids.len() as u32));
+    let page_selectable_count = messages.iter().filter(|it| !it.is_foreign_registration()).count();
     let label = app.polling.decide_label(&mut completeness);
     let page_links = pagination.render_with_queries(
         &view.format_query_prefix(),
@@ -52,7 +64,7 @@ pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageRes
     let content = html! {
         .heading {
             h1 { "Inbox" }
-            @if !completeness.mailboxes.is_empty() { (render_action("fetch", "Check now")) }
+            @if !completeness.mailboxes.is_empty() { (render_action(&format!("fetch?{}", view.to_first_page().format_query()), "Check now")) }
         }
         (render_label(&label, &completeness))
         @if let Some(warning) = describe_expiring_requests(&summary) { (render_banner(Tone::Caution, &warning)) }
@@ -60,8 +72,10 @@ pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageRes
         @if !messages.is_empty() {
             (page_links)
             form.stack method="post" action={ "bulk?" (view.format_query()) } autocomplete="off" {
-                (render_bulk_actions(selection))
-                ol.list { @for message in &messages { (render_item(message, view)) } }
+                // Enter on a checkbox presses the first button of its form, unless that is disabled.
+                button disabled hidden {}
+                (render_bulk_actions(selection, page_selectable_count))
+                ol.list { @for message in &messages { (render_item(message, view, selection.is_some() && !message.is_foreign_registration())) } }
             }
         } @else if label == Label::NoMailbox {
             .card.empty {
@@ -93,9 +107,16 @@ pub async fn start_search(
     InboxView { search, ..view.to_first_page() }.redirect_to_inbox()
 }
 
-pub async fn fetch_now(app: AppState) -> PageResult {
+pub async fn fetch_now(
+    app: AppState,
+    Query(view): Query<InboxView>,
+    Query(FetchQuery { next }): Query<FetchQuery>,
+) -> PageResult {
     app.polling.fetch_now(&app.client).await?;
-    Ok(Redirect::to("./").into_response())
+    Ok(match next.as_deref().and_then(find_section_link) {
+        Some(link) => Redirect::to(link).into_response(),
+        None => view.redirect_to_inbox(),
+    })
 }
 
 pub async fn dismiss_warning(app: AppState, Query(query): Query<IdQuery>) -> PageResult {
@@ -127,12 +148,16 @@ fn render_filters(view: InboxView, search_text: &str, unread_count: u32) -> Mark
     }
 }
 
-/// `selection` is the id and the length of the list that Select all covers.
-fn render_bulk_actions(selection: Option<(u64, u32)>) -> Markup {
+/// `selection` is the id and the length of the list that Select all covers, of which the page
+/// shows `shown_count`.
+fn render_bulk_actions(selection: Option<(u64, u32)>, shown_count: usize) -> Markup {
     html! {
         .toolbar.compact {
             @if let Some((list_id, count)) = selection {
-                label.choice { input type="checkbox" name="all_from" value=(list_id); "Select all " (format_count(count)) }
+                label.choice {
+                    input type="checkbox" name="all_from" value=(list_id); "Select all " (format_count(count))
+                    @if let hidden_count @ 1.. = count.saturating_sub(shown_count as u32) { ", with " (format_count(hidden_count)) " on older pages" }
+                }
             }
             .toolbar {
                 @for (action, text) in [("read", "Mark read"), ("unread", "Mark unread"), ("delete", "Delete")] {
@@ -143,10 +168,16 @@ fn render_bulk_actions(selection: Option<(u64, u32)>) -> Markup {
     }
 }
 
-fn render_item(message: &Message, view: InboxView) -> Markup {
+/// A row that Select all covers has a second, ticked box. While Select all is ticked, the style sheet
+/// shows that one in place of the first, so the rows show the selection without JavaScript.
+fn render_item(message: &Message, view: InboxView, is_covered: bool) -> Markup {
     html! {
         li.selectable {
-            label { input type="checkbox" name=(message.id) aria-label={ "Select message " (format_short_id(&message.id)) }; }
+            label.single[is_covered] { input type="checkbox" name=(message.id) aria-label={ "Select message " (format_short_id(&message.id)) }; }
+            @if is_covered {
+                label.included { input type="checkbox" name={ (INCLUDED_PREFIX) (message.id) } checked aria-label={ "Include message " (format_short_id(&message.id)) }; }
+                input type="hidden" name={ (SHOWN_PREFIX) (message.id) };
+            }
             a href={ "message?id=" (message.id) "&" (view.format_query()) } {
                 .row {
                     span { (render_title(message)) @if !message.is_read { " " (render_badge(Tone::Good, "Unread")) } }

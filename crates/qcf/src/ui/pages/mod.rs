@@ -43,6 +43,7 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/", get(inbox::show_inbox))
         .route("/search", post(inbox::start_search))
         .route("/bulk", post(bulk::apply_action))
+        .route("/delete", get(bulk::show_confirmation))
         .route("/autosave", post(write::autosave_form))
         .route("/focus", get(unsaved_text::record_focus))
         .route("/noscript.css", get(unsaved_text::serve_style_sheet))

@@ -30,6 +30,27 @@ use crate::{
 
 const REFRESH_INTERVAL_S: u64 = 5;
 
+/// What the form that starts a registration holds.
+#[derive(Default)]
+struct StartForm {
+    address: String,
+    device_name: String,
+    uses_codes: bool,
+    /// The address that the user may confirm in spite of a hint.
+    doubtful_address: Option<Address>,
+}
+
+impl From<&PostedForm> for StartForm {
+    fn from(form: &PostedForm) -> Self {
+        Self {
+            address: form.get_text("address"),
+            device_name: form.get_text("device_name"),
+            uses_codes: form.has_field("uses_codes"),
+            doubtful_address: None,
+        }
+    }
+}
+
 pub async fn show_status(app: AppState) -> PageResult {
     let status = app.registration.get_status();
     let mut response =
@@ -47,18 +68,27 @@ pub async fn start_registration(app: AppState, form: PostedForm) -> PageResult {
         let content = render_status(&app, app.registration.get_status().as_ref()).await?;
         return app.render_rejected_form(Section::Address, cause, content).await;
     }
-    let typed_address = form.get_text("address");
-    let address = Address::parse(&typed_address)
+    let address = Address::parse(&form.get_text("address"))
         .map_err(|error| format!("The address is not valid: {error}."));
     let device_name = DeviceName::parse(&form.get_text("device_name"))
         .map_err(|error| format!("Choose another name: {error}."));
     let (address, device_name) = match (address, device_name) {
         (Ok(address), Ok(name)) => (address, Some(name).filter(|name| !name.as_str().is_empty())),
         (Err(cause), _) | (_, Err(cause)) => {
-            let content = render_start(&app, &typed_address, &form.get_text("device_name")).await?;
+            let content = render_start(&app, &StartForm::from(&form)).await?;
             return app.render_rejected_form(Section::Address, &cause, content).await;
         }
     };
+    let (client, own_address) = (app.client.clone(), address.clone());
+    let hint = app.use_profile(move |_| Ok(client.find_registration_hint(&own_address)?)).await?;
+    if let Some(hint) = hint.filter(|_| form.get_text("confirmed_address") != address.as_str()) {
+        let start_form = StartForm { doubtful_address: Some(address), ..StartForm::from(&form) };
+        let cause = format!(
+            "No server has seen the address yet. {hint} Correct it, or press Register anyway."
+        );
+        let content = render_start(&app, &start_form).await?;
+        return app.render_rejected_form(Section::Address, &cause, content).await;
+    }
     let uses_email = !form.has_field("uses_codes")
         && is_email_proof_available(&app.client.get_core().get_network(), &address);
     let options = RegisterOptions {
@@ -123,8 +153,11 @@ fn is_awaiting_codes(status: &Status) -> bool {
 }
 
 async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup, PageError> {
-    let devices = app.use_profile(|profile| Ok(profile.list_devices()?)).await?;
-    let key_status = app.use_profile(|profile| Ok(profile.get_completeness()?.key_status)).await?;
+    // In this order, the list has every device that the completeness describes.
+    let read_devices = app.use_profile(|it| Ok((it.get_completeness()?, it.list_devices()?)));
+    let (mut completeness, devices) = read_devices.await?;
+    app.polling.expire_checks(&mut completeness);
+    let (key_status, devices) = (completeness.key_status, render_devices(&devices, &completeness));
     // Only `render_start` shows the key status itself.
     let key_warning = html! {
         @if let Some(warning) = key_status.and_then(|it| describe_key_status(it, "Register")) {
@@ -133,21 +166,24 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
     };
     let cause = match status.map(|status| (status, &status.result)) {
         Some((status, None)) => {
-            return Ok(html! { (key_warning) (render_running(status)) (render_devices(&devices)) });
+            return Ok(html! { (key_warning) (render_running(status)) (devices) });
         }
         Some((_, Some(Err(cause)))) => Some(cause),
         Some((_, Some(Ok(())))) | None => None,
     };
-    let typed_address = status.map_or("", |status| status.address.as_str());
-    let typed_name = status.map_or("", |status| status.device_name.as_str());
+    let start_form = status.map_or_else(StartForm::default, |status| StartForm {
+        address: status.address.as_str().to_owned(),
+        device_name: status.device_name.as_str().to_owned(),
+        ..StartForm::default()
+    });
     let content = match load_unfinished_registration(app).await? {
         Some(unfinished) => html! { (key_warning) (render_unfinished(&unfinished)) },
-        None => render_start(app, typed_address, typed_name).await?,
+        None => render_start(app, &start_form).await?,
     };
     Ok(html! {
         @if let Some(cause) = cause { (render_banner(Tone::Caution, &format!("The registration has stopped. {cause}"))) }
         (content)
-        (render_devices(&devices))
+        (devices)
     })
 }
 
@@ -171,11 +207,7 @@ fn render_heading(address: &Address) -> Markup {
     html! { .heading { h1.compact { "Registering " (render_address(address)) } (render_action("cancel-registration", "Cancel")) } }
 }
 
-async fn render_start(
-    app: &AppState,
-    typed_address: &str,
-    typed_name: &str,
-) -> Result<Markup, PageError> {
+async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageError> {
     let read_keys = app.use_profile(|profile| {
         Ok((
             profile.get_address()?,
@@ -210,16 +242,19 @@ async fn render_start(
                 }
             } @else {
                 label for="address" { "Email address" }
-                input #address type="text" inputmode="email" name="address" value=(typed_address) required
+                input #address type="text" inputmode="email" name="address" value=(form.address) required
                     spellcheck="false" autocapitalize="none" placeholder="name@example.org";
                 label for="device_name" { "Name of this device (optional)" }
-                input #device_name type="text" name="device_name" value=(typed_name) spellcheck="false" placeholder="Work laptop";
+                input #device_name type="text" name="device_name" value=(form.device_name) spellcheck="false" placeholder="Work laptop";
             }
             label.choice {
-                input type="checkbox" name="uses_codes" value="true";
+                input type="checkbox" name="uses_codes" value="true" checked[form.uses_codes];
                 span { "I cannot send mail from this address" small { "Each server then mails you a code, even if one email from you would do." } }
             }
             button { @if address.is_some() { "Renew the keys" } @else { "Register" } }
+            @if let Some(address) = &form.doubtful_address {
+                " " button.secondary name="confirmed_address" value=(address.as_str()) { "Register anyway" }
+            }
         }
     })
 }

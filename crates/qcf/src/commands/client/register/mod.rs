@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::Args;
 use qcf_client::{
-    Error, FetchOptions, Mailbox, Network,
+    Address, Client, Error, Network,
     register::{DeviceName, Event, Proof, RegisterError, RegisterOptions, Registered},
 };
 use serde_json::json;
@@ -18,9 +18,10 @@ use self::sources::ProofArguments;
 use super::{
     completeness::list_warnings,
     context::{ClientArguments, convert_error, parse_address},
+    input::{ask_confirmation, is_interactive},
 };
 use crate::{
-    describe::format_time,
+    describe::{describe_device_list, format_time},
     outcome::{CommandError, CommandResult, Exit, Report, print_warning},
     progress::Progress,
     runtime::block_on,
@@ -44,6 +45,9 @@ pub struct Arguments {
     /// Stop waiting for mail after this long; the same command continues from there
     #[arg(long, value_name = "SECONDS", default_value_t = RegisterOptions::default().proof_timeout.as_secs())]
     timeout_s: u64,
+    /// Do not ask if the address looks mistyped
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     client: ClientArguments,
     #[command(flatten)]
@@ -53,6 +57,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> CommandResult {
     let address = parse_address(&arguments.address)?;
     let client = arguments.client.open_client()?;
+    confirm_address(&client, &address, arguments.yes)?;
     let options = RegisterOptions {
         proof_timeout: Duration::from_secs(arguments.timeout_s),
         resend: arguments.resend || arguments.proof.reads_whole_mailbox(),
@@ -85,16 +90,32 @@ pub fn run(arguments: Arguments) -> CommandResult {
         };
         let registered =
             client.register(&address, proof, &options, on_event).await.map_err(add_advice)?;
-        // If this fails, the archive stays unchecked, and the next fetch reads it.
-        let options = FetchOptions::default().with_mailbox(Mailbox::NoticeArchive);
-        let _ = Box::pin(client.clone().without_message_reports().fetch(&options)).await;
+        let archive_result = client.fetch_earlier_notices().await;
         let profile = client.get_profile();
         let notices = profile.list_foreign_registrations().map_err(convert_error)?;
-        list_warnings(&profile.get_completeness().map_err(convert_error)?, &notices)
-            .iter()
-            .for_each(print_warning);
+        let completeness = profile.get_completeness().map_err(convert_error)?;
+        list_warnings(&completeness, &notices).iter().for_each(print_warning);
+        if let Err(error) = archive_result {
+            print_warning(format!("{error}. {}", describe_device_list(&completeness)));
+        }
         Ok(create_report(&registered, &client.get_core().get_network()))
     })
+}
+
+/// A script gets only a warning, since a registration of a wrong address fails by itself.
+fn confirm_address(
+    client: &Client,
+    address: &Address,
+    is_confirmed: bool,
+) -> Result<(), CommandError> {
+    match client.find_registration_hint(address).map_err(convert_error)? {
+        Some(hint) if is_confirmed || !is_interactive() => print_warning(hint),
+        Some(hint) if !ask_confirmation(&format!("{hint} Register anyway?"))? => {
+            return Err(CommandError::bad_input(anyhow!("no server has seen the address")));
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 fn create_report(registered: &Registered, network: &Network) -> Report {
