@@ -47,10 +47,10 @@ pub use self::{
     core::{Core, Freshness, Outcome, Timing},
     error::{Error, InputError},
     profile::{
-        Credential, DatabaseFile, Device, DeviceLabel, InboxFilter, InboxSummary, Listing,
-        LockCancellation, Message, MessageKind, PassphraseCharacterError, Profile, ProfileError,
-        ProfileErrorKind, ProfileSecret, ReportGuard, SecretChange, SentNote, ThreadEntry, Warning,
-        WarningCause, check_new_passphrase,
+        AnsweredReply, Credential, DatabaseFile, Device, DeviceLabel, InboxFilter, InboxSummary,
+        Listing, LockCancellation, Message, MessageKind, PassphraseCharacterError, Profile,
+        ProfileError, ProfileErrorKind, ProfileSecret, ReportGuard, SecretChange, SentNote,
+        ThreadEntry, Warning, WarningCause, check_new_passphrase,
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,

@@ -34,6 +34,20 @@ pub struct Message {
     /// Present if the verified sender's address imitates another. Show it beside that address.
     #[uniffi(default = None)]
     pub sender_warning: Option<String>,
+    /// For a follow-up in a thread in which this profile had replied. Show it beside the note.
+    #[uniffi(default = None)]
+    pub answered_reply: Option<AnsweredReply>,
+}
+
+/// What a follow-up answers, by the word of its sender.
+#[derive(uniffi::Enum)]
+pub enum AnsweredReply {
+    /// A reply of this profile.
+    Own { id: String },
+    /// A reply of another device, or one that this profile has deleted.
+    Other,
+    /// The note left no room to say it, or an earlier release has sent it.
+    Unstated,
 }
 
 /// What a message is, with the facts that were verified about it.
@@ -164,6 +178,11 @@ impl From<qcf_client::Message> for Message {
             time_ms: message.time_ms,
             thread_id: message.thread_id.map(|id| id.to_string()),
             is_follow_up: message.is_follow_up,
+            answered_reply: message.answered_reply.map(|reply| match reply {
+                qcf_client::AnsweredReply::Own(id) => AnsweredReply::Own { id: id.to_string() },
+                qcf_client::AnsweredReply::Other => AnsweredReply::Other,
+                qcf_client::AnsweredReply::Unstated => AnsweredReply::Unstated,
+            }),
             reply_deadline_ms: message.reply_deadline_ms,
             is_read: message.is_read,
             is_answered: message.is_answered,

@@ -37,6 +37,8 @@ const PLAINTEXT_SIZE: usize = 4 + MAX_NOTE_SIZE;
 #[repr(transparent)]
 pub struct Record(pub [u8; RECORD_SIZE]);
 
+pub(crate) const TRAILER_SIZE: usize = 4;
+
 /// The fields of a [`Record`].
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
@@ -64,6 +66,8 @@ pub enum RecordKind {
 pub struct Plaintext {
     kind: RecordKind,
     body: Zeroizing<Vec<u8>>,
+    /// The start of the padding. It is zero unless a follow-up with room for it has set it.
+    pub(crate) trailer: [u8; TRAILER_SIZE],
 }
 
 /// A record on its way to a mailbox log.
@@ -78,7 +82,7 @@ pub struct Submission {
 impl Plaintext {
     pub fn new(kind: RecordKind, body: &[u8]) -> Result<Self, FormatError> {
         check_size(body.len(), MAX_NOTE_SIZE)?;
-        Ok(Self { kind, body: Zeroizing::new(body.to_vec()) })
+        Ok(Self { kind, body: Zeroizing::new(body.to_vec()), trailer: [0; TRAILER_SIZE] })
     }
 
     pub fn get_kind(&self) -> RecordKind {
@@ -122,7 +126,11 @@ impl Record {
         let mut buffer = [0; PLAINTEXT_SIZE];
         let prefix = (PROTOCOL_VERSION, plaintext.kind, plaintext.body.len() as u16);
         borsh::to_writer(&mut buffer[..4], &prefix).expect("the prefix has 4 bytes");
-        buffer[4..][..plaintext.body.len()].copy_from_slice(&plaintext.body);
+        let (body, padding) = buffer[4..].split_at_mut(plaintext.body.len());
+        body.copy_from_slice(&plaintext.body);
+        if let Some(trailer) = padding.first_chunk_mut() {
+            *trailer = plaintext.trailer;
+        }
         let (key, associated_data) = derive_aead_inputs(secret, log, expiry_s);
         let tag = aead::seal(&key, &associated_data, &mut buffer);
         bytemuck::cast(Fields {
@@ -143,8 +151,10 @@ impl Record {
         }
         let (version, kind, length): (u8, RecordKind, u16) =
             borsh::from_slice(&buffer[..4]).ok()?;
-        let body = buffer[4..].get(..length.into()).filter(|_| version == PROTOCOL_VERSION)?;
-        Plaintext::new(kind, body).ok()
+        let (body, padding) =
+            buffer[4..].split_at_checked(length.into()).filter(|_| version == PROTOCOL_VERSION)?;
+        let trailer = padding.first_chunk().copied().unwrap_or_default();
+        Some(Plaintext { trailer, ..Plaintext::new(kind, body).ok()? })
     }
 
     /// Returns a record that nobody can decrypt. `point` is a fresh [`Ephemeral::get_point`].

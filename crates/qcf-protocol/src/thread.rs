@@ -6,6 +6,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     Address, FormatError, Plaintext, RecordKind, codec::check_size, constants::MAX_NOTE_SIZE,
+    record::TRAILER_SIZE,
 };
 
 const TOKEN_SIZE: usize = 16;
@@ -15,6 +16,21 @@ pub const MAX_FOLLOW_UP_NOTE_SIZE: usize = MAX_NOTE_SIZE - TOKEN_SIZE;
 /// proves nothing to anyone else.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 pub struct ThreadToken(pub(crate) [u8; TOKEN_SIZE]);
+
+/// The start of the id of the reply that a follow-up answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplyTag([u8; TRAILER_SIZE]);
+
+impl ReplyTag {
+    pub fn new(reply_id: &Digest) -> Self {
+        Self(std::array::from_fn(|index| reply_id.0[index]))
+    }
+
+    /// Returns `None` if the note of `follow_up` left no room for a tag, or its sender set none.
+    pub fn from_follow_up(follow_up: &Plaintext) -> Option<Self> {
+        (follow_up.trailer != [0; TRAILER_SIZE]).then_some(Self(follow_up.trailer))
+    }
+}
 
 impl ThreadToken {
     pub fn compute_digest(&self) -> Digest {
@@ -26,9 +42,12 @@ impl ThreadToken {
         compute_thread_id(&self.compute_digest(), recipient)
     }
 
-    pub fn create_follow_up(&self, note: &[u8]) -> Result<Plaintext, FormatError> {
+    pub fn create_follow_up(&self, note: &[u8], tag: ReplyTag) -> Result<Plaintext, FormatError> {
         check_size(note.len(), MAX_FOLLOW_UP_NOTE_SIZE)?;
-        Plaintext::new(RecordKind::FollowUp, &Zeroizing::new([&self.0, note].concat()))
+        let body = Zeroizing::new([&self.0, note].concat());
+        let mut plaintext = Plaintext::new(RecordKind::FollowUp, &body)?;
+        plaintext.trailer = tag.0;
+        Ok(plaintext)
     }
 
     /// Splits the `body` of a [`RecordKind::FollowUp`] record into its token and its note.

@@ -2,8 +2,8 @@
 
 pub use qcf_client::explanation::{NO_QUORUM_TEXT, describe_outage, format_time};
 use qcf_client::{
-    Completeness, Device, DeviceLabel, Digest, InboxSummary, KeyStatus, Mailbox, Message,
-    MessageKind, SessionKey, Warning, WarningCause, core::NetworkHealth,
+    AnsweredReply, Completeness, Device, DeviceLabel, Digest, InboxSummary, KeyStatus, Mailbox,
+    Message, MessageKind, SessionKey, Warning, WarningCause, core::NetworkHealth,
 };
 use qcf_protocol::{
     LogId,
@@ -104,6 +104,18 @@ pub fn describe_answer_state(message: &Message) -> Option<String> {
     match message.is_answered {
         true => Some("Answered".to_owned()),
         false => Some(format!("Reply deadline: {}", format_minute(message.reply_deadline_ms?))),
+    }
+}
+
+pub fn describe_answered_reply(reply: AnsweredReply) -> String {
+    match reply {
+        AnsweredReply::Own(id) => format!("It answers your reply {}.", format_short_id(&id)),
+        AnsweredReply::Other => "It answers none of the replies on this device, but one that \
+            another device has sent or that you have deleted."
+            .to_owned(),
+        AnsweredReply::Unstated => "It does not say which reply it answers. That may be one that \
+            another device has sent."
+            .to_owned(),
     }
 }
 

@@ -122,6 +122,7 @@ impl Device {
             time_ms: Some(self.time_ms),
             thread_id: None,
             is_follow_up: false,
+            answered_reply: None,
             device: Some(self.label),
             has_expired_keys: false,
             reply_deadline_ms: None,

@@ -12,7 +12,8 @@ use qcf_protocol::{
 };
 
 use super::{
-    Identity, Profile, ProfileError, ProfileErrorKind, SentRequest, StorageResult, Transaction,
+    AnsweredReply, Identity, Profile, ProfileError, ProfileErrorKind, SentRequest, StorageResult,
+    Transaction,
     message_store::{Marks, MessageSummary, SummaryKind, ThreadTag},
     triage::get_reply_deadline_ms,
 };
@@ -40,6 +41,9 @@ pub struct Message {
     /// held together with it.
     #[borsh(skip)]
     pub is_follow_up: bool,
+    /// For a follow-up in a thread in which this profile had replied when it arrived.
+    #[borsh(skip)]
+    pub answered_reply: Option<AnsweredReply>,
     /// The subject of a notice.
     #[borsh(skip)]
     pub device: Option<DeviceLabel>,
@@ -213,8 +217,10 @@ impl Transaction<'_> {
             Content::Notice(_) => None,
         };
         let (mut time_ms, mut device) = (record.estimate_time_ms(network, log.period), None);
+        let mut answered_reply = None;
         let (note, kind, capability) = match content {
-            Content::FollowUp { note, capability, .. } => {
+            Content::FollowUp { note, thread_id, reply_tag, capability } => {
+                answered_reply = self.find_answered_reply(&thread_id, reply_tag)?;
                 (note, MessageKind::Request { sender: None }, Some(capability))
             }
             Content::Request { note, sender, capability } => {
@@ -260,6 +266,7 @@ impl Transaction<'_> {
             time_ms,
             thread_id,
             is_follow_up: false,
+            answered_reply,
             reply_deadline_ms: None,
             is_read: false,
             is_answered: false,
@@ -307,6 +314,7 @@ impl Transaction<'_> {
     /// `entry` is the latest result of [`Self::create_inbox_entry`].
     pub(crate) fn add_message(&self, entry: &InboxEntry) -> StorageResult<()> {
         self.record_notice(&entry.message)?;
+        self.record_answered_reply(&entry.message)?;
         self.prove_later_follow_ups(&entry.message)?;
         self.append_entry(entry, Marks::default())
     }

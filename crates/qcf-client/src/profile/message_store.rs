@@ -13,8 +13,8 @@ use qcf_protocol::Digest;
 use zeroize::Zeroizing;
 
 use super::{
-    InboxEntry, Message, MessageKind, StorageResult, Transaction, listing::ReportMark,
-    thread::ArrivalOrder,
+    InboxEntry, Message, MessageKind, StorageResult, Transaction, answered_reply::AnsweredReplyRow,
+    listing::ReportMark, thread::ArrivalOrder,
 };
 
 /// The first half of a thread's id.
@@ -86,6 +86,11 @@ impl Transaction<'_> {
         Ok(self.load_index()?.borrow().find_offset(id).is_some())
     }
 
+    pub(super) fn find_summary(&self, id: &Digest) -> StorageResult<Option<MessageSummary>> {
+        let index = self.load_index()?.borrow();
+        Ok(index.find_offset(id).map(|offset| index.summaries[offset]))
+    }
+
     /// Returns the request of the thread that arrived first.
     pub(super) fn find_first_request(
         &self,
@@ -101,8 +106,7 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn get_inbox_entry(&self, id: &Digest) -> StorageResult<Option<InboxEntry>> {
-        let Some(offset) = self.load_index()?.borrow().find_offset(id) else { return Ok(None) };
-        let summary = self.get_summaries()?[offset];
+        let Some(summary) = self.find_summary(id)? else { return Ok(None) };
         Ok(self.scan_entries(&[summary], |_, entry| Some(entry))?.pop())
     }
 
@@ -183,9 +187,8 @@ impl Transaction<'_> {
         id: &Digest,
         edit: impl Fn(&mut Message),
     ) -> StorageResult<()> {
-        let Some(offset) = self.load_index()?.borrow().find_offset(id) else { return Ok(()) };
-        let segment_index = self.get_summaries()?[offset].segment_index;
-        self.edit_segment(segment_index, |entries| {
+        let Some(summary) = self.find_summary(id)? else { return Ok(()) };
+        self.edit_segment(summary.segment_index, |entries| {
             let messages = entries.iter_mut().map(|entry| &mut entry.message);
             messages.filter(|message| message.id == *id).for_each(edit);
         })
@@ -209,7 +212,10 @@ impl Transaction<'_> {
         let ids = HashSet::<_>::from_iter(ids);
         let (deleted, kept): (Vec<MessageSummary>, _) =
             self.get_summaries()?.iter().partition(|summary| ids.contains(&summary.id));
-        deleted.iter().try_for_each(|it| self.delete::<ArrivalOrder>(&it.id).map(drop))?;
+        for MessageSummary { id, .. } in &deleted {
+            self.delete::<ArrivalOrder>(id)?;
+            self.delete::<AnsweredReplyRow>(id)?;
+        }
         self.write_open_segment(&mut self.load_index()?.borrow_mut())?;
         for segment_index in BTreeSet::from_iter(deleted.iter().map(|it| it.segment_index)) {
             match kept.binary_search_by_key(&segment_index, |summary| summary.segment_index) {

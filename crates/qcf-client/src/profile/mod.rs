@@ -4,6 +4,7 @@
 //! kill at any moment loses nothing, and several processes may use a profile at once. A power loss can
 //! undo only a commit that the next fetch repeats.
 
+mod answered_reply;
 mod credential;
 mod deferred;
 mod devices;
@@ -38,6 +39,7 @@ pub(crate) use qcf_profile::{DirectoryLock, Entry, StorageResult, hash_passphras
 
 use self::schema::ProfileSchema;
 pub use self::{
+    answered_reply::AnsweredReply,
     credential::Credential,
     devices::Device,
     inbox::{DeviceLabel, Message, MessageKind},

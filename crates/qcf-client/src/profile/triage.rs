@@ -138,8 +138,10 @@ impl Transaction<'_> {
             return Ok(Vec::new());
         }
         let answered_ids = self.list_answered_ids()?;
-        self.scan_entries(summaries, |summary, InboxEntry { message, .. }| {
-            Some(Message { is_answered: answered_ids.contains(&summary.id), ..message })
+        let answered_replies = self.list_answered_replies()?;
+        self.scan_entries(summaries, |MessageSummary { id, .. }, InboxEntry { message, .. }| {
+            let answered_reply = answered_replies.get(id).copied();
+            Some(Message { is_answered: answered_ids.contains(id), answered_reply, ..message })
         })
     }
 

@@ -8,7 +8,7 @@ use qcf_protocol::{
     archive::is_archive,
     registration::{NamedRequest, VerifiedOwnership, is_notice_in_time, verify_notice},
     reply::{ReplyCapability, ReplyKey, SessionKey},
-    thread::ThreadToken,
+    thread::{ReplyTag, ThreadToken},
 };
 use rayon::prelude::*;
 
@@ -33,6 +33,7 @@ pub enum Content {
     FollowUp {
         note: String,
         thread_id: Digest,
+        reply_tag: Option<ReplyTag>,
         capability: ReplyCapability,
     },
     Reply {
@@ -115,7 +116,8 @@ impl Keyring {
                 let (token, note) = ThreadToken::parse_follow_up(body)?;
                 let (thread_id, capability) =
                     (token.compute_thread_id(address), ReplyCapability::new(record, &secret));
-                return Some(Content::FollowUp { note: decode_note(note), thread_id, capability });
+                let (note, reply_tag) = (decode_note(note), ReplyTag::from_follow_up(&plaintext));
+                return Some(Content::FollowUp { note, thread_id, reply_tag, capability });
             }
             RecordKind::Notice => {
                 let ownership = verify_notice(network, address, body).ok()?;

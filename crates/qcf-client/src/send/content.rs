@@ -1,7 +1,7 @@
 //! A draft that has passed its checks, and the record that it becomes.
 
 use qcf_protocol::{
-    Address, Network, Submission,
+    Address, Digest, Network, Submission,
     constants::SLOT_LIFETIME_MS,
     registration::NamedSender,
     reply::{ReplyCapability, ReplyKey, SessionKey},
@@ -22,6 +22,7 @@ pub(super) enum CheckedDraft {
     },
     FollowUp {
         request: SentRequest,
+        reply_id: Digest,
         note: Note,
     },
     /// `recipient` is the sender of a named request.
@@ -76,7 +77,7 @@ impl Transaction<'_> {
                 match entry.as_ref().and_then(|entry| entry.message.get_request_id()) {
                     Some(answered_id) => {
                         let request = self.get::<SentRequest>(&answered_id)?;
-                        note.and_then(|note| check_follow_up(request, note))
+                        note.and_then(|note| check_follow_up(request, *request_id, note))
                     }
                     None => {
                         note.and_then(|note| check_reply(entry.ok_or(InputError::UnknownId)?, note))
@@ -127,8 +128,8 @@ impl CheckedDraft {
                 let token = key.get_capability().derive_thread_token();
                 Ok(SealedDraft::from_request((submission, key), recipient, token, sender.is_some()))
             }
-            Self::FollowUp { request: SentRequest { address, token, .. }, note } => {
-                let record = builder.create_follow_up(address, token, note)?;
+            Self::FollowUp { request: SentRequest { address, token, .. }, reply_id, note } => {
+                let record = builder.create_follow_up(address, token, reply_id, note)?;
                 Ok(SealedDraft::from_request(record, address, token.clone(), false))
             }
             Self::Reply { recipient, capability, note } => {
@@ -158,10 +159,14 @@ impl SealedDraft {
     }
 }
 
-fn check_follow_up(request: Option<SentRequest>, note: Note) -> Result<CheckedDraft, InputError> {
+fn check_follow_up(
+    request: Option<SentRequest>,
+    reply_id: Digest,
+    note: Note,
+) -> Result<CheckedDraft, InputError> {
     let request = request.ok_or(InputError::RequestDeleted)?;
-    note.to_follow_up(&request.token)?;
-    Ok(CheckedDraft::FollowUp { request, note })
+    note.to_follow_up(&request.token, &reply_id)?;
+    Ok(CheckedDraft::FollowUp { request, reply_id, note })
 }
 
 fn check_request(

@@ -4,13 +4,14 @@ use std::fmt;
 
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Slot, Submission,
+    Address, Digest, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Slot,
+    Submission,
     backup::{BackupKey, RequestBackup},
     constants::{MAX_NOTE_SIZE, SLOT_LIFETIME_MS},
     mixing::MixingSlot,
     registration::NamedSender,
     reply::{ReplyCapability, ReplyKey, SessionKey},
-    thread::ThreadToken,
+    thread::{ReplyTag, ThreadToken},
 };
 use zeroize::Zeroizing;
 
@@ -34,8 +35,12 @@ impl Note {
         &self.0
     }
 
-    pub(super) fn to_follow_up(&self, token: &ThreadToken) -> Result<Plaintext, InputError> {
-        let plaintext = token.create_follow_up(self.0.as_bytes());
+    pub(super) fn to_follow_up(
+        &self,
+        token: &ThreadToken,
+        reply_id: &Digest,
+    ) -> Result<Plaintext, InputError> {
+        let plaintext = token.create_follow_up(self.0.as_bytes(), ReplyTag::new(reply_id));
         plaintext.map_err(|_| InputError::FollowUpTooLong { size: self.0.len() })
     }
 
@@ -77,15 +82,16 @@ impl<'a> RecordBuilder<'a> {
         self.encrypt_request(recipient, &ephemeral, &note.to_plaintext(RecordKind::Request))
     }
 
-    /// Encrypts a request that continues the thread of `token`.
+    /// Encrypts a request that continues the thread of `token`, in answer to the reply `reply_id`.
     pub fn create_follow_up(
         &self,
         recipient: &Address,
         token: &ThreadToken,
+        reply_id: &Digest,
         note: &Note,
     ) -> Result<(Submission, ReplyKey), InputError> {
         let ephemeral = Ephemeral::generate(&mut rand::rng());
-        Ok(self.encrypt_request(recipient, &ephemeral, &note.to_follow_up(token)?))
+        Ok(self.encrypt_request(recipient, &ephemeral, &note.to_follow_up(token, reply_id)?))
     }
 
     /// Encrypts a request that proves the address of `sender`.

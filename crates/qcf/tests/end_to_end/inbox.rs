@@ -2,6 +2,8 @@
 
 use std::io::Write;
 
+use serde_json::{Value, json};
+
 use crate::{
     harness::{TestClient, TestCluster, wait_until},
     terminal::Terminal,
@@ -55,6 +57,8 @@ fn deletion_by_a_filter_lists_its_matches_and_deletes_only_those() {
 fn registration_of_an_unlikely_address_needs_a_confirmation() {
     let cluster = TestCluster::launch(4);
     let reporter = cluster.create_client("reporter");
+    // A new profile would ask for its passphrase first.
+    drop(reporter.open_client());
     let output = answer_question(&reporter, &["register", "ada.lovelace@gmail.de"], "n", 2);
     assert!(output.contains("did you mean gmail.com?"), "{output}");
     let ui = TestUi::launch(&reporter);
@@ -97,6 +101,75 @@ fn device_list_says_what_it_lacks_and_what_an_unknown_device_can_read() {
     assert_eq!(devices["has_all_devices"], true);
     let inbox = reporter.build_command(&["inbox"]).run_text().stdout;
     assert!(inbox.contains("notice archive up to period") && !inbox.contains("period 21474"));
+}
+
+/// Returns the id of the sent record.
+fn send_reply(client: &TestClient, id: &str, note: &str) -> String {
+    get_text(&client.run(&["reply", id, "--note", note]).expect_json(0), "id")
+}
+
+fn get_text(json: &Value, field: &str) -> String {
+    json[field].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn follow_up_says_which_device_has_sent_the_reply_that_it_answers() {
+    let cluster = TestCluster::launch(4);
+    let [laptop, phone, source] = ["laptop", "phone", "source"].map(|it| cluster.create_client(it));
+    laptop.register(REPORTER);
+    phone.register(REPORTER);
+    let request_id =
+        get_text(&source.run(&["send", REPORTER, "--note", "tip"]).expect_json(0), "id");
+    let [laptop_reply_id, _] =
+        [(&laptop, "May I name you?"), (&phone, "Is it a secret?")].map(|(device, note)| {
+            device.fetch_notes();
+            send_reply(device, &request_id, note)
+        });
+    source.fetch_notes();
+    let notes = ["Yes".to_owned(), "y".repeat(236), "y".repeat(240)];
+    let ids = notes.each_ref().map(|note| send_reply(&source, &laptop_reply_id, note));
+
+    for (device, answer, reply_id) in
+        [(&laptop, "own", json!(laptop_reply_id)), (&phone, "other", Value::Null)]
+    {
+        assert_eq!(device.fetch_notes(), notes);
+        let thread = device.run(&["thread", &request_id]).expect_json(0);
+        let actual = Vec::from_iter(
+            thread["entries"].as_array().unwrap()[2..]
+                .iter()
+                .map(|it| (get_text(it, "answered_reply"), it["answered_reply_id"].clone())),
+        );
+        let stated = (answer.to_owned(), reply_id);
+        assert_eq!(actual, [stated.clone(), stated, ("unstated".to_owned(), Value::Null)]);
+    }
+    const OTHER_TEXT: &str = "It answers none of the replies on this device";
+    assert!(phone.build_command(&["thread", &ids[0]]).run_text().stdout.contains(OTHER_TEXT));
+    TestUi::launch(&phone).get(&format!("message?id={request_id}")).expect(200, OTHER_TEXT);
+}
+
+#[test]
+fn deletion_says_that_it_ends_follow_ups_and_the_page_then_offers_none() {
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(REPORTER);
+    let request_id =
+        get_text(&source.run(&["send", REPORTER, "--note", "tip"]).expect_json(0), "id");
+    reporter.fetch_notes();
+    let reply_id = send_reply(&reporter, &request_id, "go on");
+    source.fetch_notes();
+
+    const SOURCE_TEXT: &str = "a later follow-up appears as a new anonymous request";
+    TestUi::launch(&reporter).get(&format!("message?id={request_id}")).expect(200, SOURCE_TEXT);
+    assert!(answer_question(&reporter, &["delete", &request_id], "n", 2).contains(SOURCE_TEXT));
+
+    const FOLLOW_UP_TEXT: &str = "you can no longer answer the replies";
+    let (ui, reply_link) = (TestUi::launch(&source), format!("message?id={reply_id}"));
+    ui.get(&reply_link).expect(200, "Send reply");
+    ui.get(&format!("record?id={request_id}")).expect(200, FOLLOW_UP_TEXT);
+    assert!(answer_question(&source, &["delete", &request_id], "y", 0).contains(FOLLOW_UP_TEXT));
+    let page = ui.get(&reply_link);
+    page.expect(200, "You can send no follow-up");
+    assert!(!page.text.contains("Send reply"));
 }
 
 #[cfg(feature = "interop-tests")]

@@ -1,12 +1,12 @@
 //! Messages, as JSON and as text.
 
-use qcf_client::{Address, AddressHint, Digest, Message, MessageKind};
+use qcf_client::{Address, AddressHint, AnsweredReply, Digest, Message, MessageKind};
 use serde::Serialize;
 
 use crate::{
     describe::{
-        describe_answer_state, describe_foreign_registration, describe_log, describe_notice,
-        encode_session_key, format_short_id, format_time,
+        describe_answer_state, describe_answered_reply, describe_foreign_registration,
+        describe_log, describe_notice, encode_session_key, format_short_id, format_time,
     },
     outcome::Format,
     terminal::quote_text,
@@ -23,6 +23,8 @@ pub struct MessageJson<'a> {
     time_ms: Option<u64>,
     thread_id: Option<Digest>,
     is_follow_up: bool,
+    answered_reply: Option<&'static str>,
+    answered_reply_id: Option<Digest>,
     is_read: bool,
     is_answered: bool,
     reply_deadline_ms: Option<u64>,
@@ -39,6 +41,12 @@ pub struct MessageJson<'a> {
 
 impl<'a> MessageJson<'a> {
     pub fn new(message: &'a Message) -> Self {
+        let (answered_reply, answered_reply_id) = match message.answered_reply {
+            Some(AnsweredReply::Own(id)) => (Some("own"), Some(id)),
+            Some(AnsweredReply::Other) => (Some("other"), None),
+            Some(AnsweredReply::Unstated) => (Some("unstated"), None),
+            None => (None, None),
+        };
         let request = Self {
             id: message.id,
             kind: "request",
@@ -48,6 +56,8 @@ impl<'a> MessageJson<'a> {
             time_ms: message.time_ms,
             thread_id: message.thread_id,
             is_follow_up: message.is_follow_up,
+            answered_reply,
+            answered_reply_id,
             is_read: message.is_read,
             is_answered: message.is_answered,
             reply_deadline_ms: message.reply_deadline_ms,
@@ -114,8 +124,9 @@ pub fn format_message(message: &Message) -> String {
     let Message { id, log, position, .. } = message;
     let time = message.time_ms.map(|time_ms| format_time(time_ms) + ", ").unwrap_or_default();
     let mark = if message.is_read { "" } else { " [unread]" };
-    let answer =
-        describe_answer_state(message).map(|text| format!("\n  {text}")).unwrap_or_default();
+    let states =
+        [describe_answer_state(message), message.answered_reply.map(describe_answered_reply)];
+    let answer = String::from_iter(states.iter().flatten().map(|text| format!("\n  {text}")));
     format!(
         "{title}{mark}\n  id {id}\n  {time}{}, position {position}{answer}\n{body}",
         describe_log(*log)

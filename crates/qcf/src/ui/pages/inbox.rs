@@ -72,8 +72,8 @@ pub async fn show_inbox(app: AppState, Query(view): Query<InboxView>) -> PageRes
         @if !messages.is_empty() {
             (page_links)
             form.stack method="post" action={ "bulk?" (view.format_query()) } autocomplete="off" {
-                // Enter on a checkbox presses the first button of its form, unless that is disabled.
-                button disabled hidden {}
+                // Enter on a checkbox presses the first button that is enabled. Outside a dialog, this one does nothing.
+                button hidden formmethod="dialog" {}
                 (render_bulk_actions(selection, page_selectable_count))
                 ol.list { @for message in &messages { (render_item(message, view, selection.is_some() && !message.is_foreign_registration())) } }
             }

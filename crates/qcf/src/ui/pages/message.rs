@@ -1,7 +1,7 @@
 //! One message in its thread: reading, answering and deleting it.
 
 use maud::{Markup, html};
-use qcf_client::{AddressHint, Message, MessageKind, ThreadEntry};
+use qcf_client::{AddressHint, AnsweredReply, Message, MessageKind, ThreadEntry};
 
 use super::{
     AppState, IdQuery, Query,
@@ -11,7 +11,7 @@ use super::{
     write::{DraftQuery, render_reply_form},
 };
 use crate::{
-    describe::{describe_answer_state, describe_notice},
+    describe::{describe_answer_state, describe_answered_reply, describe_log, describe_notice},
     ui::{
         format::{render_address, render_note, render_time},
         layout::{PageError, PageResult, Section, Tone, render_badge, render_delete_box},
@@ -32,9 +32,10 @@ pub async fn show_message(
         }
         let thread_id = message.as_ref().and_then(|message| message.thread_id);
         let thread = thread_id.map(|thread_id| profile.list_thread(&thread_id)).transpose()?;
-        Ok((message, thread))
+        // Another row's damage must not hide the message.
+        Ok((message, thread, profile.list_deletion_warnings(&[id]).unwrap_or_default()))
     });
-    let (message, thread) = read_thread.await?;
+    let (message, thread, warnings) = read_thread.await?;
     let message = message.ok_or_else(|| PageError::not_found("The inbox has no such message."))?;
     let thread = thread.unwrap_or_else(|| vec![ThreadEntry::Received(message.clone())]);
     // The forms act on the opened message, so they come directly below it.
@@ -52,7 +53,7 @@ pub async fn show_message(
         }
         @for entry in earlier_entries { (render_thread_entry(entry, &message, view)) }
         (reply_form)
-        (render_actions(&message, view))
+        (render_actions(&message, view, &warnings))
         @if !later_entries.is_empty() { h2 { "Later in this thread" } }
         @for entry in later_entries { (render_thread_entry(entry, &message, view)) }
     };
@@ -111,6 +112,11 @@ fn render_thread_entry(entry: &ThreadEntry, opened: &Message, view: InboxView) -
                     }
                     (message.time_ms.map(render_time).unwrap_or_default())
                 }
+                @match message.answered_reply {
+                    Some(reply @ AnsweredReply::Own(id)) => p.hint { a href={ "record?id=" (id) } { (describe_answered_reply(reply)) } },
+                    Some(reply) => p.banner.caution { (describe_answered_reply(reply)) },
+                    None => {}
+                }
                 (render_body(message))
                 @if message.id == opened.id { (render_details(message)) }
             }
@@ -126,19 +132,19 @@ fn render_details(message: &Message) -> Markup {
             summary { "Technical details" }
             dl {
                 dt { "Stored at" }
-                dd { "Period " (message.log.period) ", mailbox " (message.log.mailbox) ", position " (message.position) }
+                dd { (describe_log(message.log)) ", position " (message.position) }
                 dt { "Id" } dd { code { (message.id) } }
             }
         }
     }
 }
 
-fn render_actions(message: &Message, view: InboxView) -> Markup {
+fn render_actions(message: &Message, view: InboxView, warnings: &[&str]) -> Markup {
     let consequence = match message.kind {
-        MessageKind::Request { .. } => &format!(
+        MessageKind::Request { .. } => &*format!(
             "The message above is overwritten on this device, and you can no longer answer it. {DELETED_REPLIES_TEXT}"
         ),
-        MessageKind::Reply { .. } => &format!(
+        MessageKind::Reply { .. } => &*format!(
             "The message above and its session key are overwritten on this device. {KEPT_FOLLOW_UPS_TEXT}"
         ),
         MessageKind::Notice { .. } => {
@@ -149,7 +155,7 @@ fn render_actions(message: &Message, view: InboxView) -> Markup {
         form.stack method="post" action={ "bulk?" (view.format_query()) } {
             input type="hidden" name=(message.id);
             div { button.secondary name="action" value="unread" { "Mark unread" } }
-            (render_delete_box(consequence, html! {
+            (render_delete_box(&[&[consequence], warnings].concat().join(" "), html! {
                 button.destructive name="action" value="confirm-delete" { "Delete permanently" }
             }))
         }

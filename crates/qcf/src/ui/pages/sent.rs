@@ -10,7 +10,9 @@ use maud::{Markup, html};
 use qcf_client::{
     BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
     SearchResult, SendStatus, SessionKey,
-    explanation::{SEARCH_TEXT, describe_entry, describe_search_result, describe_status},
+    explanation::{
+        FOLLOW_UP_LOSS_TEXT, SEARCH_TEXT, describe_entry, describe_search_result, describe_status,
+    },
 };
 use serde::Deserialize;
 
@@ -113,7 +115,7 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
                     (request.time_ms.map(render_time).unwrap_or_default())
                 }
                 (render_note(&request.note))
-                (render_delete_form(&format!("delete-record?id={}", request.id), "This device reads no more replies to it. The codename can restore it again."))
+                (render_delete_form(&format!("delete-record?id={}", request.id), &format!("This device reads no more replies to it. {FOLLOW_UP_LOSS_TEXT} The codename can restore it again.")))
             }
         }
     };
@@ -177,6 +179,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
             "The note and the receipt are overwritten on this device, which then reads no more replies. Those in the inbox stay. The request is not withdrawn."
         }
     };
+    let warnings = app.use_profile(move |it| Ok(it.list_deletion_warnings(&[id])?)).await?;
     let is_overdue = is_receipt_overdue(&app, &entry.status).await?;
     let expiry_ms = entry.get_expiry_ms(app.client.get_core().get_network().get_schedule());
     let search_button = render_action(&format!("search-logs?id={id}"), "Search the mailbox");
@@ -232,7 +235,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
             }
             @if receipt.is_some() { a.button.secondary href={ "receipt?id=" (id) } { "Download the receipt" } }
         }
-        (render_delete_form(&format!("delete-record?id={id}"), consequence))
+        (render_delete_form(&format!("delete-record?id={id}"), &[&[consequence], &warnings[..]].concat().join(" ")))
     };
     Ok(refresh_while_pending(&app, app.render_page(Section::Sent, content).await?, &[shown]))
 }

@@ -127,12 +127,21 @@ pub async fn render_reply_form(
     own_id: Option<Digest>,
 ) -> Result<Markup, PageError> {
     let recipient = Recipient::SenderOf { request_id: message.id };
+    let empty_draft = Draft::new(recipient.clone(), "");
     let read_drafts = app.use_profile(move |profile| {
         let own_status = own_id.map(|id| profile.get_draft_status(&id)).transpose()?;
-        Ok((own_status.flatten(), profile.list_drafts_with_sending_flag()?))
+        let is_unanswerable = profile.is_unanswerable_reply(&empty_draft)?;
+        Ok((own_status.flatten(), profile.list_drafts_with_sending_flag()?, is_unanswerable))
     });
-    let (own_status, mut drafts) = read_drafts.await?;
+    let (own_status, mut drafts, is_unanswerable) = read_drafts.await?;
     drafts.retain(|(draft, _)| draft.recipient == recipient);
+    if is_unanswerable {
+        return Ok(html! {
+            p.hint { "You can send no follow-up to this reply, because this device no longer has the request that it answers." }
+            (render_draft_list("Being sent", &filter_drafts(&drafts, true)))
+            (render_draft_list("Drafts that were not sent", &filter_drafts(&drafts, false)))
+        });
+    }
     let sending_drafts = filter_drafts(&drafts, true);
     let draft = match (own_id, own_status, &drafts[..]) {
         (_, Some(DraftStatus::Unsent(draft)), _) if draft.recipient == recipient => draft,
@@ -185,7 +194,7 @@ fn render_form(
                     input type="hidden" name="request_id" value=(request_id);
                     @if is_follow_up {
                         (render_note_field("Your reply", &draft.note, MAX_FOLLOW_UP_NOTE_SIZE))
-                        p.hint { "The recipient sees that it comes from the same source, and learns nothing else about you." }
+                        p.hint { "If the recipient has kept one of your earlier notes, she sees that this comes from the same source. Otherwise it appears as a new anonymous request. She learns nothing else about you." }
                     } @else {
                         (render_note_field("Your reply", &draft.note, MAX_NOTE_SIZE))
                         p.hint { "A reply tells the sender that you read this address, and gives you both the same session key." }
