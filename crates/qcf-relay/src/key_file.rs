@@ -24,25 +24,19 @@ pub fn create_key_file(path: &Path) -> anyhow::Result<PublicKey> {
 
 /// Returns the key with which the relay would run. It needs no network file.
 pub fn load_public_key(config: &RelayConfig) -> anyhow::Result<PublicKey> {
-    let list_keys = || match config.network_file.try_exists()? {
-        true => Ok(Some(RosterFollower::load(config)?.list_relay_keys())),
-        false => Ok(None),
-    };
-    Ok(load_key(&config.key_file, list_keys)?.get_public_key())
+    Ok(load_key(config)?.get_public_key())
 }
 
-/// `list_keys` returns the known relays, which correct a file without a checksum.
-pub(crate) fn load_key(
-    path: &Path,
-    list_keys: impl FnOnce() -> anyhow::Result<Option<Vec<PublicKey>>>,
-) -> anyhow::Result<SigningKey> {
+/// The known relays correct a file without a checksum.
+pub(crate) fn load_key(config: &RelayConfig) -> anyhow::Result<SigningKey> {
+    let path = &config.key_file;
     let describe = || format!("cannot read the relay key file {}", path.display());
     match DurableFile::new(path).read() {
         Err(error @ DurableFileError::Damaged { .. }) => {
             let key = load_text_key(path).context(error)?;
-            Ok(match list_keys()? {
-                Some(listed_keys) => correct_key(key, &listed_keys),
-                None => key,
+            Ok(match config.network_file.try_exists()? {
+                true => correct_key(key, &RosterFollower::load(config)?.list_relay_keys()),
+                false => key,
             })
         }
         result => {
@@ -105,10 +99,12 @@ mod tests {
         let public_key = create_key_file(&path).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
         assert!(create_key_file(&path).is_err());
-        assert_eq!(load_key(&path, || Ok(None)).unwrap().get_public_key(), public_key);
+        let network_file = directory.path().join("network.toml");
+        let config = RelayConfig::new(([127, 0, 0, 1], 0).into(), network_file, path.clone());
+        assert_eq!(load_public_key(&config).unwrap(), public_key);
 
         fs::write(&path, &fs::read(&path).unwrap()[..20]).unwrap();
-        assert!(load_key(&path, || Ok(None)).is_err());
+        assert!(load_public_key(&config).is_err());
     }
 
     #[test]

@@ -53,8 +53,8 @@ pub struct Relay {
 impl Relay {
     pub fn open(config: RelayConfig) -> anyhow::Result<Self> {
         config.validate()?;
+        let key = key_file::load_key(&config)?;
         let follower = RosterFollower::load(&config)?;
-        let key = key_file::load_key(&config.key_file, || Ok(Some(follower.list_relay_keys())))?;
         if !follower.list_relay_keys().contains(&key.get_public_key()) {
             tracing::warn!(
                 key = %key.get_public_key(),

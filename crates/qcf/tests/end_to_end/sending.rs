@@ -35,26 +35,26 @@ use crate::{
 
 const REPORTER: &str = "ada@news.example";
 
-/// A mix that releases every record, and denies having the next answers.
+/// A mix that releases every record, and denies having an answer if the next bit of `denials` is set.
 struct DenyingEntry {
     handler: Arc<dyn Handler>,
-    denial_count: Arc<AtomicUsize>,
+    denials: Arc<AtomicUsize>,
 }
 
 /// A cluster whose only mix is a [`DenyingEntry`].
 pub struct DenyingCluster {
     _runtime: Runtime,
     pub cluster: TestCluster,
-    denial_count: Arc<AtomicUsize>,
+    denials: Arc<AtomicUsize>,
 }
 
 #[async_trait]
 impl Handler for DenyingEntry {
     async fn handle(&self, request: Request) -> Response {
         let response = self.handler.handle(request).await;
-        let take_denial = || self.denial_count.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1));
+        let take_denial = || self.denials.fetch_update(SeqCst, SeqCst, |it| Some(it >> 1));
         match response {
-            Response::Mix(MixResponse::Answer { .. }) if take_denial().is_ok() => {
+            Response::Mix(MixResponse::Answer { .. }) if take_denial().unwrap() & 1 == 1 => {
                 Response::Mix(MixResponse::Rejected(MixRejection::Absent))
             }
             response => response,
@@ -69,22 +69,22 @@ impl DenyingCluster {
         cluster.list_mixes()[0].stop().unwrap();
         let config = cluster.load_mix_config(0).unwrap();
         let (key, network) = (config.load_identity_key().unwrap(), config.load_network().unwrap());
-        let (runtime, denial_count) = (Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
-        let shared_count = denial_count.clone();
+        let (runtime, denials) = (Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let shared_denials = denials.clone();
         let wrap_handler = |handler| -> Arc<dyn Handler> {
-            Arc::new(DenyingEntry { handler, denial_count: shared_count })
+            Arc::new(DenyingEntry { handler, denials: shared_denials })
         };
         runtime.spawn(Mix::open(config, key, network).unwrap().serve_with(wrap_handler));
         let operator = cluster.create_client("operator");
         wait_until("the mix is active", || {
             operator.run(&["status"]).expect_json(0)["mixes"][0]["state"] == "active"
         });
-        Self { _runtime: runtime, cluster, denial_count }
+        Self { _runtime: runtime, cluster, denials }
     }
 
     /// Returns the id of a request that has arrived, and that is unknown to its sender.
     pub fn send_without_receipt(&self, source: &TestClient, note: &str) -> String {
-        self.denial_count.store(1, SeqCst);
+        self.denials.store(1, SeqCst);
         let sent = source.run(&["send", REPORTER, "--note", note]).expect_json(4);
         sent["id"].as_str().unwrap().to_owned()
     }
@@ -238,9 +238,9 @@ fn codename_is_not_ready_while_a_request_has_no_receipt() {
 fn send_does_not_exit_with_0_unless_its_backup_has_a_receipt_too() {
     let denying = DenyingCluster::launch();
     let source = denying.cluster.create_client("source");
-    // The first answer is the request's or the backup's, by their random due times.
+    // The second answer is the backup's, unless they share a slot and its random due time is earlier.
     wait_until("a saved request has a backup without a receipt", || {
-        denying.denial_count.store(1, SeqCst);
+        denying.denials.store(0b10, SeqCst);
         let sent = source.run(&["send", REPORTER, "--temporary", "--note", "tip"]).expect_json(4);
         sent["outcome"] == "saved" && sent["is_backed_up"] == false
     });
