@@ -65,7 +65,7 @@ fn no_honest_server_votes_for_a_record_that_an_uncommitted_ancestor_holds() {
 }
 
 /// Returns the honest servers that vote for the first twin that `create_twin` returns.
-async fn list_twin_voters(
+pub async fn list_twin_voters(
     cluster: &mut Cluster,
     create_twin: impl FnMut(&mut Cluster, BlockDraft) -> Option<Block> + 'static,
 ) -> BTreeSet<usize> {

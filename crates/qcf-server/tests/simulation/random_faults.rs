@@ -23,6 +23,7 @@ use rand::{
 };
 
 const DEFAULT_SEEDS: [Range<u64>; 2] = [0..25, 50_020..50_045];
+const BYZANTINE_MIXING_SEEDS: Range<u64> = 0..8;
 /// The seeds that one test runs at once.
 const MAX_THREAD_COUNT: usize = 6;
 const FAULT_COUNT: usize = 20;
@@ -105,6 +106,25 @@ fn delivers_every_accepted_envelope_under_random_faults() {
 }
 
 #[test]
+fn delivers_every_accepted_envelope_with_byzantine_servers_after_random_faults() {
+    run_listed_seeds(list_seeds(BYZANTINE_MIXING_SEEDS), |seed| {
+        let setup = Setup { seed, ..Setup::for_mixing(create_setup(seed).roster_size) };
+        setup.run(async |cluster| {
+            for server in 1..=cluster.network.get_config().roster.get_fault_limit() {
+                cluster.add_random_mixing_attacks(server);
+            }
+            cluster.start_sends(1).await;
+            inject_faults(cluster, FAULT_COUNT / 4).await;
+            cluster.peers.lock().conditions = Conditions::default();
+            start_everywhere(cluster).await;
+            wait_for_repairs(cluster).await;
+            cluster.wait_for_deliveries(120_000).await;
+            cluster.check_convergence().await;
+        });
+    });
+}
+
+#[test]
 fn a_seed_replays_the_same_run() {
     let run = || {
         create_setup(1000).run(async |cluster| {
@@ -115,9 +135,13 @@ fn a_seed_replays_the_same_run() {
     assert!(run() == run());
 }
 
-/// Runs every seed, also after a failure, and names those that failed.
 fn run_seeds(run_seed: fn(u64)) {
-    let (seeds, failed_seeds) = (Mutex::new(list_seeds().into_iter()), Mutex::new(Vec::new()));
+    run_listed_seeds(list_seeds(DEFAULT_SEEDS.into_iter().flatten()), run_seed);
+}
+
+/// Runs every seed, also after a failure, and names those that failed.
+fn run_listed_seeds(seeds: Vec<u64>, run_seed: fn(u64)) {
+    let (seeds, failed_seeds) = (Mutex::new(seeds.into_iter()), Mutex::new(Vec::new()));
     let run_remaining = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             if catch_unwind(|| run_seed(seed)).is_err() {
@@ -134,9 +158,9 @@ fn run_seeds(run_seed: fn(u64)) {
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 
-fn list_seeds() -> Vec<u64> {
+fn list_seeds(default_seeds: impl Iterator<Item = u64>) -> Vec<u64> {
     let Ok(text) = std::env::var("QCF_SIMULATION_SEEDS") else {
-        return DEFAULT_SEEDS.into_iter().flatten().collect();
+        return default_seeds.collect();
     };
     let (start, end) = text.split_once("..").expect("QCF_SIMULATION_SEEDS has the form START..END");
     (start.parse().unwrap()..end.parse().unwrap()).collect()

@@ -5,11 +5,13 @@ use qcf_consensus::{Channel, votes::encode_certificate};
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     Address, Block, Body, Change, Checkpoint, CompactTransition, Digest, Header, LogId,
-    PageRequest, Parameters, VoteSubject, attestation::Statement,
+    PageRequest, Parameters, VoteSubject,
+    attestation::Statement,
     constants::MAX_BLOCK_RECORD_COUNT,
+    mixing::{Attestations, HopCertificate, HopStatement, SignedHop, Transaction},
 };
 use qcf_server::replica::messages::{
-    PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage,
+    JobRequest, PeerStatus, PendingMessage, ProposalMessage, Query, QueryResponse, RecoveryMessage,
     encode_message,
 };
 use rand::RngExt;
@@ -51,6 +53,12 @@ pub enum FloodKind {
     BlockQueries,
     StatusQueries,
     AttestationQueries,
+    /// Each for another hop of the oldest batch, whose output does not exist.
+    HopQueries,
+    /// For a blob that does not exist.
+    BlobQueries,
+    /// Hops that the rules take, and whose attestations are forged.
+    ForgedHops,
 }
 
 pub struct Flood {
@@ -79,6 +87,8 @@ impl FloodKind {
         Self::StatusQueries,
         Self::AttestationQueries,
     ];
+
+    pub const OF_MIXING: [Self; 3] = [Self::HopQueries, Self::BlobQueries, Self::ForgedHops];
 
     fn create_message(self, cluster: &mut Cluster, server: usize) -> Option<(Channel, Bytes)> {
         let Checkpoint { header, mut certificate } = cluster.find_latest_checkpoint()?;
@@ -155,6 +165,18 @@ impl FloodKind {
                 view_bound: 0,
             })),
             Self::StatusQueries => query(Query::Status { epoch: 0 }),
+            Self::HopQueries => query(Query::Mixing(Box::new(JobRequest::AttestHop(
+                create_forged_hop(cluster, server)?,
+            )))),
+            Self::BlobQueries => query(Query::Blob { digest: block, offset: id }),
+            Self::ForgedHops => {
+                let hop = create_forged_hop(cluster, server)?;
+                let attestations =
+                    Attestations { signers: certificate.signers, signature: hop.signature };
+                let transactions =
+                    vec![Transaction::Hop(Box::new(HopCertificate { hop, attestations })).into()];
+                pending(PendingMessage { transactions, ..PendingMessage::default() })
+            }
         })
     }
 }
@@ -217,6 +239,20 @@ fn add_addresses(parameters: &mut Parameters, size: usize) {
 fn create_costly_address(index: usize) -> Address {
     let domain = vec!["\u{4e00}\u{4e8c}\u{4e09}\u{56db}\u{4e94}".repeat(5); 4].join(".");
     Address::parse(&format!("{index:04x}@{domain}")).unwrap()
+}
+
+fn create_forged_hop(cluster: &mut Cluster, server: usize) -> Option<SignedHop> {
+    let (id, batch) = cluster.get_mixing_state().batches.pop_first()?;
+    let digest = Digest(cluster.rng.random());
+    let statement = HopStatement {
+        key_number: batch.key_number,
+        hop: batch.get_next_hop(id),
+        author: cluster.find_roster_index(server)?,
+        input_digest: batch.output.map_or(digest, |output| output.digest),
+        output_digest: digest,
+        proof_digest: digest,
+    };
+    Some(statement.sign_as_author(&cluster.network, &cluster.keys.servers[server].signing_key))
 }
 
 fn create_forged_change(cluster: &mut Cluster) -> Box<Change> {

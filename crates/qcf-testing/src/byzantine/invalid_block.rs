@@ -11,6 +11,7 @@ use qcf_protocol::{
     constants::{
         MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CLOCK_LEAD_MS, MAX_GROUP_RECORD_COUNT,
     },
+    mixing::Transaction,
     testing::find_mix_key,
 };
 use qcf_server::{Executor, Ledger, hash_group, replica::messages::to_record_key};
@@ -30,6 +31,7 @@ pub struct BlockDraft {
     submissions: Vec<(Submission, Submission)>,
     /// Likewise.
     groups: Vec<(RecordGroup, RecordGroup)>,
+    pub transactions: Vec<Arc<Transaction>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +80,7 @@ impl BlockDraft {
             time_ms: proposal.time_ms,
             submissions: vec![],
             groups: vec![],
+            transactions: vec![],
         }
     }
 
@@ -105,7 +108,7 @@ impl BlockDraft {
         }
     }
 
-    /// Returns `None` if the draft belongs to an epoch that has ended.
+    /// Returns `None` if the draft belongs to an epoch that has ended, or the executor refuses it.
     pub fn build_block(self) -> Option<Block> {
         let mut executor =
             Executor::new(&self.network, &self.parent, self.view, self.time_ms).ok()?;
@@ -117,10 +120,14 @@ impl BlockDraft {
             let (id, hashes) = hash_group(group);
             executor.add_group(substitute, to_record_key(&id), &hashes, |_, _| false).ok()?;
         }
+        for transaction in &self.transactions {
+            let key = to_record_key(&transaction.compute_id());
+            executor.add_transaction(transaction, key, |_, _| None).ok()?;
+        }
         let groups = self.groups.into_iter().map(|(group, _)| group.into()).collect();
         let submissions = self.submissions.into_iter().map(|(submission, _)| submission).collect();
-        let executed =
-            executor.build_block(Body { submissions, groups, ..Body::default() }).ok()?;
+        let body = Body { submissions, groups, transactions: self.transactions, ..Body::default() };
+        let executed = executor.build_block(body).ok()?;
         Some(Block::clone(&executed.block))
     }
 }

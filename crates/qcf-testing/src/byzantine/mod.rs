@@ -7,6 +7,7 @@ mod gossip;
 mod invalid_block;
 mod late_notarization;
 mod leader;
+pub mod mixing;
 mod random;
 mod replay;
 mod responder;
@@ -115,8 +116,8 @@ impl Cluster {
 
     /// Returns `None` if `server` is not in the latest roster.
     fn sign_vote(&self, server: usize, view: u64, subject: VoteSubject) -> Option<Bytes> {
-        let index = self.list_members().iter().position(|&member| member == server)?;
+        let index = self.find_roster_index(server)?;
         let (network, key) = (self.network.clone(), &self.keys.servers[server].signing_key);
-        Some(encode_vote(Arc::new(network), index as u16, key, view, subject))
+        Some(encode_vote(Arc::new(network), index, key, view, subject))
     }
 }

@@ -5,10 +5,32 @@ use rand::{RngExt, seq::IndexedRandom};
 use super::{
     CostlyResponses, Equivocation, Flood, FloodKind, RandomDelays, Replay, TwinLeader, Violation,
     WithheldVotes,
+    mixing::{
+        AuthorFault, DealerFault, FalseLossReports, FaultyAuthor, FaultyCombiner, FaultyDealer,
+        FaultyResponder, ResponseFault,
+    },
 };
 use crate::cluster::Cluster;
 
 impl Cluster {
+    /// Gives `server` a random way to deal, to shuffle and to answer jobs, and makes it a faulty combiner
+    /// that reports false losses.
+    pub fn add_random_mixing_attacks(&mut self, server: usize) {
+        let rng = &mut self.rng;
+        let author_fault = *AuthorFault::ALL.choose(rng).unwrap();
+        let response_fault = *ResponseFault::ALL.choose(rng).unwrap();
+        // A faulty dealer has no shares, and so cannot be a faulty share provider.
+        let dealer_fault = DealerFault::ALL.choose(rng).copied().filter(|_| rng.random());
+        println!(
+            "Byzantine server {server}: {author_fault:?}, {response_fault:?}, {dealer_fault:?}"
+        );
+        self.add_attack(server, FaultyAuthor::new(author_fault));
+        self.add_attack(server, FaultyCombiner::default());
+        self.add_attack(server, FalseLossReports::default());
+        self.add_attack(server, FaultyResponder::new(response_fault));
+        dealer_fault.into_iter().for_each(|it| self.add_attack(server, FaultyDealer::new(it)));
+    }
+
     /// Gives `server` a random way to lead, to vote and to respond, and sometimes a flood.
     pub fn add_random_attacks(&mut self, server: usize) {
         let victims: Vec<_> = (0..self.servers.len()).filter(|_| self.rng.random()).collect();

@@ -33,12 +33,14 @@ pub struct BlobStore {
     /// The hop that produced each file.
     outputs: Mutex<BTreeMap<Digest, HopId>>,
     offered: Mutex<BTreeMap<Digest, Weak<Bytes>>>,
+    /// Held while a file is written or checked. Faulty authors can make two jobs save the same output.
+    file_lock: Mutex<()>,
 }
 
 impl BlobStore {
     pub fn new(data_directory: &Path) -> Self {
-        let (directory, outputs, offered) = Default::default();
-        Self { path: data_directory.join(DIRECTORY_NAME), directory, outputs, offered }
+        let (directory, outputs, offered, file_lock) = Default::default();
+        Self { path: data_directory.join(DIRECTORY_NAME), directory, outputs, offered, file_lock }
     }
 
     /// Creates the directory if needed, and finds the outputs in it.
@@ -64,18 +66,20 @@ impl BlobStore {
 
     /// Returns once `output` is synced.
     pub fn save_output(&self, hop: HopId, output: &RowList) -> Result<()> {
-        let digest = output.get_digest();
+        let (digest, _guard) = (output.get_digest(), self.file_lock.lock());
         // A liar can repeat the output of another hop. The file must last for the later one.
-        let earlier_hop = self.outputs.lock().get(&digest).copied();
+        let known_hop = self.outputs.lock().get(&digest).copied();
+        let hop = hop.max(known_hop.unwrap_or(hop));
         self.get_directory().replace_files(&[&format_name(&hop, &digest)], output.as_bytes())?;
         self.outputs.lock().insert(digest, hop);
-        earlier_hop
+        known_hop
             .filter(|earlier| *earlier != hop)
             .map_or(Ok(()), |earlier| self.remove_files(&[format_name(&earlier, &digest)]))
     }
 
     /// Returns `None` if the file is missing or damaged. It is then no longer offered.
     pub fn load_output(&self, digest: &Digest) -> Result<Option<RowList>> {
+        let _guard = self.file_lock.lock();
         let Some(name) = self.find_name(digest) else { return Ok(None) };
         let bytes = omit_damaged(self.get_directory().read_file(&name))?;
         let output = bytes
@@ -140,4 +144,37 @@ impl BlobStore {
 
 fn format_name(hop: &HopId, digest: &Digest) -> String {
     format!("{OUTPUT_PREFIX}{}", hex::encode(encode(&(hop, digest))))
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_mixnet::ROW_SIZE;
+    use qcf_protocol::mixing::BatchId;
+
+    use super::*;
+
+    /// Faulty authors can prove the same output for one hop, or repeat a hop's input as its output.
+    #[test]
+    fn concurrent_saves_of_one_output_succeed_and_keep_it_for_the_latest_hop() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::new(directory.path());
+        store.open().unwrap();
+        let output = RowList::from_bytes(vec![0; ROW_SIZE]).unwrap();
+        let get_hop = |index| HopId { batch: BatchId::default(), attempt: 0, index };
+        std::thread::scope(|scope| {
+            for index in [0, 0, 1, 1] {
+                let (store, output) = (&store, &output);
+                scope.spawn(move || {
+                    (0..10).for_each(|_| store.save_output(get_hop(index), output).unwrap())
+                });
+            }
+        });
+        store.save_output(get_hop(0), &output).unwrap();
+        let digest = output.get_digest();
+        assert_eq!(
+            store.get_directory().list_names().unwrap(),
+            [format_name(&get_hop(1), &digest)]
+        );
+        assert_eq!(store.load_output(&digest).unwrap(), Some(output));
+    }
 }

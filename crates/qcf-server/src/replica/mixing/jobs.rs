@@ -83,6 +83,8 @@ struct Job {
     request: JobRequest,
     /// The turn in which it started.
     turn: u64,
+    /// The turns until another job may replace it.
+    lifetime: u64,
     state: JobState,
     /// The latest query of each peer that waits for the result.
     waiters: BTreeMap<PeerKey, u64>,
@@ -114,7 +116,8 @@ impl JobRequest {
 
 impl JobTable {
     /// Answers `query` now or once its job ends, and calls `start_job` if that is needed. A job that has
-    /// failed or is for another request is replaced only in a later `turn`.
+    /// failed or is for another request is replaced only in a later `turn`, and that wait doubles each time.
+    /// Jobs precede this server's own work, which f liars could otherwise postpone forever.
     pub fn handle_query(
         &mut self,
         peers: &Peers,
@@ -125,12 +128,13 @@ impl JobTable {
     ) {
         let request = *query.request;
         let is_replaced = |job: &Job| {
-            job.turn < turn
+            job.turn + job.lifetime <= turn
                 && (job.request != request || matches!(job.state, JobState::Finished(None)))
         };
         if self.0.get(&key).is_none_or(is_replaced) {
+            let lifetime = self.0.get(&key).map_or(1, |job| 2 * job.lifetime);
             let state = JobState::Running { _task: start_job() };
-            self.0.insert(key, Job { request, turn, state, waiters: BTreeMap::new() });
+            self.0.insert(key, Job { request, turn, lifetime, state, waiters: BTreeMap::new() });
         }
         match self.0.get_mut(&key).filter(|job| job.request == request) {
             Some(Job { state: JobState::Running { .. }, waiters, .. }) => {

@@ -36,7 +36,7 @@ use self::step::Step;
 pub use self::{
     blobs::{BLOB_PART_SIZE, BlobStore},
     environment::Environment,
-    jobs::{JobQuery, JobRequest, JobResult},
+    jobs::{BlobReference, JobQuery, JobRequest, JobResult},
     status::MixingStatus,
 };
 use super::Tip;

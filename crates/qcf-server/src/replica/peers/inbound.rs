@@ -172,7 +172,11 @@ impl<E: Runtime> Replica<E> {
             Item::Records(mut candidates) => {
                 let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
                 costs::record_table_accesses(2 * candidates.len());
-                candidates.retain(|record| self.pending.precheck_peer_payload(peer, record, view));
+                // A new roster may have replaced the key that a transaction was to be verified against.
+                candidates.retain_mut(|candidate| {
+                    self.pending.precheck_peer_payload(peer, candidate, view)
+                        && view.attach_state(candidate)
+                });
                 (!candidates.is_empty()).then_some(Job::VerifyRecords(candidates))
             }
             Item::Response(pending, bytes) => self.create_response_job(pending, bytes),

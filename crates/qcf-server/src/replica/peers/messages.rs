@@ -25,7 +25,7 @@ use qcf_store::{ExtentId, MAX_COPY_SIZE};
 
 use crate::ledger::Summary;
 pub use crate::ledger::{RecordKey, to_record_key};
-pub use crate::replica::mixing::{BLOB_PART_SIZE, JobRequest, JobResult};
+pub use crate::replica::mixing::{BLOB_PART_SIZE, BlobReference, JobRequest, JobResult};
 pub use crate::replica::recovery::transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT};
 
 /// The submissions, the transactions and the groups in one gossip message, which the event loop takes in one step.

@@ -1,6 +1,8 @@
 //! The servers accept envelopes, shuffle them and decrypt them.
 
+mod byzantine;
 mod faults;
+mod invalid_transactions;
 mod submissions;
 
 use qcf_protocol::mixing::TableKind;
