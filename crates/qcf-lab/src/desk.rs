@@ -1,9 +1,6 @@
 //! Times the fetch of a tip desk, whose mailbox holds the requests to every desk.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Instant,
-};
+use std::{path::Path, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use qcf::{cluster::Program, progress::Progress};
@@ -96,7 +93,7 @@ impl DeskBacklog {
 /// Fetches `backlog` on `core_count` cores with each of `executables` in turn, `run_count` times.
 /// With `holds_cluster`, then prints the network file's path and waits for the end of standard input.
 pub fn measure_desk_fetches(
-    executables: &[PathBuf],
+    executables: &[Box<Path>],
     backlog: DeskBacklog,
     core_count: u16,
     run_count: u16,
@@ -111,12 +108,12 @@ pub fn measure_desk_fetches(
             Core::new(cluster.network.clone(), cluster.create_transport(), Timing::default());
         cluster.register(&cluster.create_client(&core, PROFILE_NAME)?, &address).await
     })?;
-    let create_series = |executable: &PathBuf| Series {
-        executable: executable.clone(),
+    let create_series = |executable: &Path| Series {
+        executable: executable.into(),
         record_count: backlog.record_count,
         waits_ms: Vec::new(),
     };
-    let mut all_series: Vec<_> = executables.iter().map(create_series).collect();
+    let mut all_series: Vec<_> = executables.iter().map(|it| create_series(it)).collect();
     for run in 1..=run_count {
         progress.set_message(&format!("Run {run} of {run_count}"));
         for series in &mut all_series {

@@ -17,7 +17,7 @@ pub mod logging;
 mod operator;
 pub mod outcome;
 mod output;
-mod paths;
+pub mod paths;
 pub mod progress;
 mod prompt;
 pub mod runtime;

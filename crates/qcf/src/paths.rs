@@ -10,7 +10,8 @@ use clap::{
     builder::{PathBufValueParser, TypedValueParser},
 };
 
-/// Makes each path argument of `command` and its subcommands use [`expand_home`].
+/// Makes each path argument of `command` and its subcommands use [`expand_home`]. That replaces the
+/// parser of every `PathBuf`, so an argument with its own parser needs another type.
 pub fn add_home_expansion(command: Command) -> Command {
     let command = command.mut_args(|argument| {
         match argument.get_value_parser().type_id() == TypeId::of::<PathBuf>() {

@@ -1,6 +1,6 @@
 //! `qcf-lab desk`: a tip desk's fetch after a peak hour.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use clap::value_parser;
 use qcf::outcome::{CommandResult, OrBadInput};
@@ -12,7 +12,7 @@ use crate::desk::{DeskBacklog, measure_desk_fetches};
 pub struct Arguments {
     /// The `qcf` executables of this protocol version. They are timed in turn on one cluster
     #[arg(required = true, value_name = "QCF", value_parser = parse_executable)]
-    executables: Vec<PathBuf>,
+    executables: Vec<Box<Path>>,
     #[command(flatten)]
     backlog: DeskBacklog,
     /// The desk's process is pinned to the first N cores

@@ -1,10 +1,11 @@
 //! The options that several commands share.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use clap::{builder::RangedI64ValueParser, value_parser};
 use qcf::cluster::{ClusterSpec, Program};
+use qcf_io::files::PathKind;
 use qcf_protocol::constants::{DEFAULT_PERIOD_MS, MAX_SERVER_COUNT, MIN_SERVER_COUNT};
 
 use crate::replay::{HostOptions, plan::Delays};
@@ -22,7 +23,7 @@ pub struct RunArguments {
     direct_backlog: bool,
     /// The executable that reference phones run [default: the `qcf` within this one]
     #[arg(long, value_name = "FILE", value_parser = parse_executable)]
-    qcf: Option<PathBuf>,
+    qcf: Option<Box<Path>>,
     /// Run a process on these cores only, as in `server-0=2,3`, `relay-1=4` or `mix-2=5-7`
     #[arg(long, value_name = "PROCESS=CPUS", value_parser = parse_pinning)]
     pin: Vec<(String, String)>,
@@ -47,7 +48,7 @@ impl RunArguments {
             is_backlog_direct: self.direct_backlog,
             phone_shard_count: 0,
             cpu_lists: self.pin.into_iter().collect(),
-            phone_program: self.qcf.map(|path| Program::new(path, &[])),
+            phone_program: self.qcf.map(|path| Program::new(path.into_path_buf(), &[])),
         }
     }
 }
@@ -62,13 +63,10 @@ pub fn parse_server_count() -> RangedI64ValueParser<u16> {
     value_parser!(u16).range(MIN_SERVER_COUNT as i64..=MAX_SERVER_COUNT as i64)
 }
 
-pub fn parse_executable(text: &str) -> Result<PathBuf, &'static str> {
-    let path = Path::new(".").join(text);
-    if path.metadata().is_ok_and(|metadata| metadata.is_file()) {
-        Ok(path)
-    } else {
-        Err("expected the path of an executable file")
-    }
+pub fn parse_executable(text: &str) -> Result<Box<Path>> {
+    let path = Path::new(".").join(qcf::paths::expand_home(text.into())?);
+    anyhow::ensure!(path.try_is_file()?, "expected the path of an executable file");
+    Ok(path.into())
 }
 
 fn parse_pinning(text: &str) -> Result<(String, String), &'static str> {

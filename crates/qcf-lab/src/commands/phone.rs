@@ -1,6 +1,6 @@
 //! `qcf-lab phone`: one reference phone on an idle cluster.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use clap::value_parser;
 use qcf::outcome::{CommandResult, OrBadInput, Report};
@@ -18,7 +18,7 @@ use crate::{
 pub struct Arguments {
     /// The `qcf` executables, of any release. Each runs its own cluster, and they are timed in turn
     #[arg(required = true, value_name = "QCF", value_parser = parse_executable)]
-    executables: Vec<PathBuf>,
+    executables: Vec<Box<Path>>,
     /// The new records in the phone's mailbox, separated by commas
     #[arg(long, value_name = "COUNTS", value_delimiter = ',', default_value = "560,970", value_parser = value_parser!(u64).range(1..=100_000))]
     records: Vec<u64>,

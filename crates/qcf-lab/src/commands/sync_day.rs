@@ -1,6 +1,6 @@
 //! `qcf-lab sync-day`: the traffic and CPU time of a phone's syncs in one day.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use qcf::outcome::{CommandResult, Report};
 
@@ -11,7 +11,7 @@ use crate::phone::day::measure_sync_day;
 pub struct Arguments {
     /// The `qcf` executable, which runs its own cluster
     #[arg(value_name = "QCF", value_parser = parse_executable)]
-    executable: PathBuf,
+    executable: Box<Path>,
     #[arg(long, default_value_t = 7, value_parser = parse_server_count())]
     servers: u16,
 }

@@ -47,7 +47,7 @@ pub(super) struct Deployment {
 
 /// Fetches each of `record_counts` with each of `executables` in turn, `run_count` times.
 pub fn measure_idle_fetches(
-    executables: &[PathBuf],
+    executables: &[Box<Path>],
     record_counts: &[u64],
     (server_count, run_count): (u16, u16),
     impairments: Impairments,
@@ -61,7 +61,7 @@ pub fn measure_idle_fetches(
         let profiles = deployment.fill_mailboxes(record_counts, &interrupt)?;
         for (&record_count, profile) in record_counts.iter().zip(profiles) {
             let series =
-                Series { executable: executable.clone(), record_count, waits_ms: Vec::new() };
+                Series { executable: executable.to_path_buf(), record_count, waits_ms: Vec::new() };
             cases.push((deployments.len(), profile, series));
         }
         deployments.push(deployment);
