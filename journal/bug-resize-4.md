@@ -6,8 +6,8 @@
 
 **Cause.** One checksum cannot tell that damage from a torn write, and a torn record had to be ignored so that a network can restart after a power loss.
 
-**Fix.** Nothing depends on that difference any more: a torn copy and a damaged one are both replaced from the other ([vote-journal.md](vote-journal.md)). The import of an earlier journal takes every wrong checksum of the record for damage.
+**Fix.** Nothing depends on that difference any more: a torn copy and a damaged one are both replaced from the other ([vote-journal.md](vote-journal.md)).
 
-**Cost.** A server whose record a power loss tore, and that is upgraded without another start of 0.3.0, is marked as restored. It votes after the next block of the others.
+**What remains.** The import of an earlier journal still ignores a record that looks torn ([signer-8](bug-signer-8.md)).
 
-**Tests.** `faults_of_two_files_lose_no_vote_unnoticed` and `damaged_record_hides_no_lost_write` replace the expected failure `two_flipped_bits_in_a_record_of_over_one_sector_hide_no_loss`.
+**Tests.** `faults_of_two_files_lose_no_vote_unnoticed` replaces the expected failure `two_flipped_bits_in_a_record_of_over_one_sector_hide_no_loss`.

@@ -23,7 +23,7 @@ The engine already syncs its journal before a vote leaves, so the storage below 
 - The first design had no sequence file. A lost write in one copy beside a destroyed other copy then looks exactly like a power loss in the first write, which is recheck-5 again. The file is written after both syncs, so it never overstates. Syncing it would cost a third sync for each vote.
 - That file lies outside `votes/`, so it also shows that the directory was deleted or restored alone.
 - A start replaces both copies by renames, because after a failed sync the page cache may hold a vote that the disk lacks.
-- The search for a flipped bit is quadratic, so a start skips it if the other copy is intact and current.
+- A copy ends with parity that locates a flipped bit. The first design searched for it, which failed for a large journal ([signer-7](bug-signer-7.md)).
 - A copy is padded to whole pages and rarely changes its size, so that a sync writes no metadata.
 - The copies lie where 0.3.0 refuses a foreign file. A downgrade therefore fails, instead of voting with an empty journal.
 - Lost views are gone. One from an earlier release becomes a resolved restore mark. A pending mark would have stopped an upgrade of all servers at once, since those directories stay long after their views are final.
@@ -40,7 +40,6 @@ Each write covers the whole journal. While views end without any finalization it
 | Two copies | 41 | 246 | 6 |
 
 A vote waits for two syncs in place of one, and no view creates or removes a file. Block latency was not measured, and the view counts say nothing about it: the second build was a debug build. The commit before the change is 84d48077, and the one after is 09ada847.
-The time of the search for a flipped bit, which a start needs only if no copy is intact, was not measured either.
 
 ## Tests
 

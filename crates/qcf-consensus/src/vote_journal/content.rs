@@ -72,6 +72,21 @@ impl JournalContent {
         Self { current, older_index, pending_write_count: 2, has_pending_vote, ..Self::default() }
     }
 
+    /// Takes each blob of `source` that the journal lacks, or holds with fewer votes.
+    pub(super) fn import_blobs(&mut self, source: JournalCopy) {
+        let count_blob_votes = |blob: &SparseBytes| count_votes(&blob.to_bytes());
+        for (partition, source_blobs) in source.partitions {
+            let blobs = self.current.partitions.entry(partition).or_default();
+            for (name, blob) in source_blobs {
+                let vote_count = count_blob_votes(&blob);
+                if blobs.get(&name).map(count_blob_votes) < Some(vote_count) {
+                    self.has_pending_vote |= vote_count > 0;
+                    blobs.insert(name, blob);
+                }
+            }
+        }
+    }
+
     /// Returns the index of the copy to write and sync next, and its content. Only
     /// [`Self::finish_write`] may follow.
     pub fn get_pending_write(&self) -> Option<(usize, JournalCopy)> {

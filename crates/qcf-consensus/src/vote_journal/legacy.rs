@@ -1,4 +1,4 @@
-//! Reads the journal of releases up to 0.3, once, at the upgrade.
+//! Reads the journal of releases up to 0.3, at an upgrade.
 //!
 //! It has a directory for each partition and a file for each view, which is a header and then the blob.
 //! A directory that ends in `-lost` names the views whose votes are lost. From 0.3 on, `synced-sizes`
@@ -119,15 +119,34 @@ fn read_file(path: &Path, report: &mut JournalReport) -> Result<Option<Vec<u8>>,
     omit_missing(fs::read(path)).or_else(replace_bad_sector).map_err(to_io_error(path))
 }
 
-/// The file is a CRC-32C, a length and the record. Returns `None` if its damage exceeds one bit.
-fn decode_record(mut bytes: Vec<u8>) -> Option<SyncedSizes> {
+/// The file is a CRC-32C, a length and the record. A crash or a full disk can leave it empty, zeroed
+/// or torn, also on all servers at once, and then it shows nothing. Returns `None` for other damage that
+/// exceeds one bit.
+fn decode_record(bytes: Vec<u8>) -> Option<SyncedSizes> {
     let decode = |mut bytes: &[u8]| {
         let (checksum, size) = <(u32, u32)>::deserialize(&mut bytes).ok()?;
         let content = bytes.get(..size as usize).filter(|it| Crc32::checksum(it) == checksum)?;
-        borsh::from_slice(content).ok()
+        // Zeros are the size and the checksum of an empty content.
+        Some(borsh::from_slice(content).unwrap_or_default())
     };
-    decode(&bytes)
-        .or_else(|| correct_bit(&mut bytes, |it| decode(it).is_some()).then(|| decode(&bytes))?)
+    // The search is quadratic, and a flipped bit after the first page counts as a torn write.
+    let mut first_page = bytes[..PAGE_SIZE.min(bytes.len())].to_vec();
+    let record = decode(&bytes).or_else(|| {
+        let rest = &bytes[first_page.len()..];
+        let decode_with = |first_page: &[u8]| decode(&[first_page, rest].concat());
+        correct_bit(&mut first_page, |it| decode_with(it).is_some())
+            .then(|| decode_with(&first_page))?
+    });
+    record.or_else(|| (bytes.is_empty() || is_multi_sector_record(&bytes)).then(Default::default))
+}
+
+/// Returns whether `bytes` start like a record of over one sector, whose two sizes agree.
+fn is_multi_sector_record(bytes: &[u8]) -> bool {
+    let mut entries = bytes;
+    <(u32, u32, String, u32)>::deserialize(&mut entries).is_ok_and(|(_, size, _, count)| {
+        let total_size = bytes.len() - entries.len() + count as usize * size_of::<(u64, u64)>();
+        total_size == size_of::<(u32, u32)>() + size as usize && total_size > SECTOR_SIZE
+    })
 }
 
 /// Returns whether no page has lost a synced write, after the corrections. The engine drops the rest.

@@ -32,8 +32,8 @@ const LOCK_NAME: &str = ".hold";
 const PARTITION_PREFIX: &str = "v1-epoch-";
 /// Over a million views without a finalization.
 const MAX_COPY_SIZE: usize = 1 << 30;
-/// The format of a [`DurableFile`], and the length of the padding.
-const COPY_OVERHEAD: usize = 41;
+/// The format of a [`DurableFile`] with parity, and the length of the padding.
+const COPY_OVERHEAD: usize = 46;
 /// A media error that lasts longer counts as a bad sector.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -175,8 +175,9 @@ impl From<DurableFileError> for JournalError {
 
 impl JournalFiles {
     fn new(directory: &Path) -> Self {
-        let create_copy =
-            |name| DurableFile::new(directory.join(name)).with_max_size(MAX_COPY_SIZE);
+        let create_copy = |name| {
+            DurableFile::new(directory.join(name)).with_max_size(MAX_COPY_SIZE).with_parity()
+        };
         let sequence = DurableFile::new(directory.with_extension(SEQUENCE_EXTENSION));
         Self { copies: COPY_NAMES.map(create_copy), sequence }
     }
@@ -184,35 +185,32 @@ impl JournalFiles {
     fn load(&self, directory: &Path) -> Result<(JournalContent, JournalReport), JournalError> {
         let mut report = JournalReport::default();
         // It is read first, since a running server writes it last.
-        let vote_sequence = report.read_file(&self.sequence)?.unwrap_or(0);
-        let is_current = |copy: &Option<JournalCopy>| {
-            copy.as_ref().is_some_and(|copy| copy.get_sequence() >= vote_sequence)
-        };
+        let vote_sequence: Option<u64> = report.read_file(&self.sequence)?;
         let mut copies = [None, None];
-        // The search for a flipped bit takes seconds, so an intact copy goes first and may spare it.
-        let indexes = if self.copies[0].is_damaged()? { [1, 0] } else { [0, 1] };
-        for index in indexes {
-            let file = &self.copies[index];
-            if copies.iter().any(is_current) && file.is_damaged()? {
-                report.faulty_files.push(file.get_path().to_owned());
-            } else {
-                copies[index] = report.read_file(file)?.map(|(copy, _): PaddedCopy| copy);
-            }
-        }
-        for (file, copy) in self.copies.iter().zip(&copies) {
-            if vote_sequence > 0 && !is_current(copy) {
+        let mut current_count = 0;
+        for (file, copy) in self.copies.iter().zip(&mut copies) {
+            *copy = report.read_file(file)?.map(|(copy, _): PaddedCopy| copy);
+            if copy.as_ref().is_some_and(|copy| Some(copy.get_sequence()) >= vote_sequence) {
+                current_count += 1;
+            } else if vote_sequence > Some(0) {
                 report.faulty_files.push(file.get_path().to_owned());
             }
         }
         report.faulty_files.sort_unstable();
         report.faulty_files.dedup();
-        if !copies.iter().any(is_current) && !report.faulty_files.is_empty() {
+        // Without the sequence file, only the other copy can show that a copy has lost a write.
+        let required_count = if vote_sequence.is_some() { 1 } else { 2 };
+        if current_count < required_count && !report.faulty_files.is_empty() {
             report.lost_votes = Some(LostVotes::Any);
         }
-        if copies.iter().all(Option::is_none) {
-            copies[0] = Some(legacy::load_journal(directory, &mut report)?);
-        }
-        Ok((JournalContent::from_copies(copies), report))
+        // Beside a copy, such files are from a downgrade or from an interrupted removal. That looks
+        // like damage.
+        let has_copy = copies.iter().any(Option::is_some);
+        let legacy_report = if has_copy { &mut JournalReport::default() } else { &mut report };
+        let legacy_copy = legacy::load_journal(directory, legacy_report)?;
+        let mut content = JournalContent::from_copies(copies);
+        content.import_blobs(legacy_copy);
+        Ok((content, report))
     }
 }
 

@@ -2,7 +2,11 @@
 
 use std::{fs, thread, time::Duration};
 
-use qcf_consensus::vote_journal::{JournalError, LostVotes, VoteJournal, inspect_journal};
+use commonware_runtime::{Blob, Storage, WriteOptions};
+use qcf_consensus::{
+    ProcessContext,
+    vote_journal::{JournalError, LostVotes, VoteJournal, inspect_journal},
+};
 use qcf_protocol::VoteSubject;
 
 use crate::fixture::*;
@@ -80,7 +84,9 @@ fn faults_of_two_files_lose_no_vote_unnoticed() {
             let keys = Keys::from_image(&image);
             (0..2)
                 .for_each(|index| inject_fault(&keys, names[index], faults[index], &earlier_image));
-            let is_lost = names == COPIES && !faults.contains(&Fault::OneBit);
+            // Without the sequence file, nothing shows that the only readable copy is current.
+            let is_undecided = !faults.contains(&Fault::LostWrite) && faults != [Fault::Removal; 2];
+            let is_lost = (names == COPIES || is_undecided) && !faults.contains(&Fault::OneBit);
             let expected = if is_lost { Err(LostVotes::Any) } else { Ok(blob.clone()) };
             assert!(keys.load_blob() == expected, "{names:?}, {faults:?}");
         }
@@ -88,10 +94,41 @@ fn faults_of_two_files_lose_no_vote_unnoticed() {
 }
 
 #[test]
+fn lost_write_is_noticed_if_the_other_copy_and_the_sequence_file_are_damaged() {
+    let [earlier_image, image] = create_images();
+    for (outdated_name, damaged_name) in [COPIES.into(), (COPIES[1], COPIES[0])] {
+        for fault in [Fault::Garbage, Fault::Zeros, Fault::Removal] {
+            let keys = Keys::from_image(&image);
+            inject_fault(&keys, outdated_name, Fault::LostWrite, &earlier_image);
+            inject_fault(&keys, damaged_name, Fault::Garbage, &earlier_image);
+            inject_fault(&keys, SEQUENCE, fault, &earlier_image);
+            assert_eq!(keys.load_blob().err(), Some(LostVotes::Any), "{outdated_name}, {fault:?}");
+        }
+    }
+}
+
+/// The size is that of an outage of thousands of views. A power loss has torn the other copy.
+#[test]
+fn flipped_bit_in_the_only_copy_of_a_large_journal_is_corrected() {
+    let (keys, blob) = (Keys::new(), vec![7; 4 << 20]);
+    let write_blob = async |context: ProcessContext| {
+        let (handle, _) = context.open(PARTITION, &1u64.to_be_bytes()).await.unwrap();
+        handle.write_at(0, blob.clone(), WriteOptions::SYNC).await.unwrap();
+    };
+    ProcessContext::run(Some(keys.open_journal().unwrap().0), write_blob).unwrap();
+    for (torn_name, flipped_name) in [COPIES.into(), (COPIES[1], COPIES[0])] {
+        assert!(keys.load_blob() == Ok(blob.clone()));
+        keys.damage_file(torn_name, |content| content[512..1024].fill(0));
+        keys.damage_file(flipped_name, |content| content[3 << 20] ^= 0x10);
+        assert!(keys.load_blob() == Ok(blob.clone()), "{flipped_name}");
+    }
+}
+
+#[test]
 fn flipped_bit_anywhere_in_every_file_is_corrected() {
     let [_, image] = create_images();
     let expected = Keys::from_image(&image).load_blob();
-    for offset in [0, 4, 12, 100, 512, PAGE_SIZE - 33, PAGE_SIZE - 1] {
+    for offset in [0, 4, 12, 100, 512, PAGE_SIZE - 33, PAGE_SIZE - 6, PAGE_SIZE - 1] {
         let keys = Keys::from_image(&image);
         for name in FILES {
             keys.damage_file(name, |content| {

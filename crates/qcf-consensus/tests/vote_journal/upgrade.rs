@@ -101,22 +101,59 @@ fn file_that_is_missing_or_lacks_a_synced_write_loses_its_view() {
     }
 }
 
-/// The first two are recheck-5 and resize-4.
 #[test]
-fn damaged_record_hides_no_lost_write() {
+fn record_with_damage_that_no_crash_explains_hides_no_lost_write() {
+    let [_, page] = create_pages();
+    let damages: [fn(&mut Vec<u8>); 3] = [
+        |content| content.fill(0xa5),
+        |content| content[4] ^= 0b11,
+        |content| content.truncate(20),
+    ];
+    for (index, damage) in damages.into_iter().enumerate() {
+        for view_count in [1, 40] {
+            let keys = create_journal(&page, view_count, Some(get_payload_size(&page)));
+            keys.damage_file(VIEW_FILE, |content| content[PAGE_SIZE..].fill(0));
+            keys.damage_file(RECORD_FILE, damage);
+            assert_eq!(keys.load_blob(), Err(LostVotes::Any), "damage {index}, {view_count} views");
+        }
+    }
+}
+
+/// That can happen on all servers at once, so a restore mark would stop the network.
+#[test]
+fn record_after_a_power_loss_or_a_full_disk_marks_no_server() {
     let [_, page] = create_pages();
     let damages: [fn(&mut Vec<u8>); 4] = [
         |content| content.fill(0),
-        |content| content[512] ^= 0b11,
-        |content| content.truncate(20),
+        |content| content[..512].fill(0),
+        |content| content[512..].fill(0),
         Vec::clear,
     ];
     for (index, damage) in damages.into_iter().enumerate() {
         let keys = create_journal(&page, 40, Some(get_payload_size(&page)));
-        keys.damage_file(VIEW_FILE, |content| content[PAGE_SIZE..].fill(0));
         keys.damage_file(RECORD_FILE, damage);
-        assert_eq!(keys.load_blob(), Err(LostVotes::Any), "damage {index}");
+        assert!(keys.load_blob() == Ok(page.clone()), "damage {index}");
     }
+}
+
+#[test]
+fn votes_of_a_downgrade_are_imported_beside_the_earlier_copies() {
+    let ([image, _], [_, page]) = (create_images(), create_pages());
+    let keys = create_journal(&page, 1, Some(get_payload_size(&page)));
+    image.iter().for_each(|(name, content)| keys.write_file(name, content));
+    for _ in 0..2 {
+        assert!(keys.load_blob() == Ok(page.clone()));
+    }
+}
+
+/// A crash can interrupt the removal of the imported files, and a power loss can undo a part of it.
+#[test]
+fn remaining_files_of_an_import_replace_no_vote_and_mark_no_server() {
+    let ([_, image], [old_page, page]) = (create_images(), create_pages());
+    let keys = create_journal(&old_page, 2, Some(get_payload_size(&old_page)));
+    fs::remove_file(keys.get_path("votes/v1-epoch-0/0000000000000002")).unwrap();
+    image.iter().for_each(|(name, content)| keys.write_file(name, content));
+    assert!(keys.load_blob() == Ok(page));
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! A private file with a checksum: `magic || version || borsh(value) || SHA-256 of those`.
+//! A private file with a checksum: `magic || version || borsh(value) || SHA-256 of those`, and
+//! optionally [parity](super::parity).
 
 use std::{
     fs::{self, File, Permissions},
@@ -13,7 +14,7 @@ use rustix::io::Errno;
 use zeroize::Zeroizing;
 
 use super::{
-    MAX_SETTINGS_FILE_SIZE, create_atomically, erase::erase_file, read_bytes, sync_parent,
+    MAX_SETTINGS_FILE_SIZE, create_atomically, erase::erase_file, parity, read_bytes, sync_parent,
     write_atomically,
 };
 
@@ -29,6 +30,7 @@ const MAX_CORRECTED_SIZE: usize = 96 << 10;
 pub struct DurableFile {
     path: PathBuf,
     max_size: usize,
+    has_parity: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,12 +61,18 @@ type Result<T> = std::result::Result<T, DurableFileError>;
 
 impl DurableFile {
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), max_size: MAX_SETTINGS_FILE_SIZE }
+        Self { path: path.into(), max_size: MAX_SETTINGS_FILE_SIZE, has_parity: false }
     }
 
     /// A larger file cannot be written, and reads as damaged. The default is 1 MiB.
     pub fn with_max_size(self, max_size: usize) -> Self {
         Self { max_size, ..self }
+    }
+
+    /// Selects the format that ends with parity, which locates a flipped bit in linear time. Without it
+    /// the search is quadratic, and skips a file of over 96 KiB.
+    pub fn with_parity(self) -> Self {
+        Self { has_parity: true, ..self }
     }
 
     pub fn get_path(&self) -> &Path {
@@ -74,10 +82,10 @@ impl DurableFile {
     /// Corrects one flipped bit in memory. Returns `None` only if the file does not exist.
     pub fn read<T: BorshDeserialize>(&self) -> Result<Option<T>> {
         let Some(mut bytes) = self.read_content()? else { return Ok(None) };
-        if !is_intact(&bytes) && !correct_bit(&mut bytes, is_intact) {
+        if !self.is_intact(&bytes) && !self.correct_bit(&mut bytes) {
             return Err(self.to_damage_error(Damage::Checksum));
         }
-        match bytes[..bytes.len() - CHECKSUM_SIZE].strip_prefix(MAGIC) {
+        match bytes[..bytes.len() - self.get_trailer_size()].strip_prefix(MAGIC) {
             Some([FORMAT_VERSION, encoded @ ..]) => borsh::from_slice(encoded)
                 .map(Some)
                 .map_err(|_| self.to_damage_error(Damage::Content)),
@@ -120,7 +128,7 @@ impl DurableFile {
     pub fn is_damaged(&self) -> Result<bool> {
         match self.read_content() {
             Err(DurableFileError::Damaged { .. }) => Ok(true),
-            result => Ok(result?.is_some_and(|bytes| !is_intact(&bytes))),
+            result => Ok(result?.is_some_and(|bytes| !self.is_intact(&bytes))),
         }
     }
 
@@ -132,7 +140,7 @@ impl DurableFile {
             result => result?.unwrap_or_default(),
         };
         let mut bytes = original.clone();
-        if is_intact(&bytes) || !correct_bit(&mut bytes, is_intact) {
+        if self.is_intact(&bytes) || !self.correct_bit(&mut bytes) {
             return Ok(false);
         }
         let write = || {
@@ -174,7 +182,7 @@ impl DurableFile {
     fn encode(&self, value: &impl BorshSerialize) -> Result<Zeroizing<Vec<u8>>> {
         let content = (MAGIC, FORMAT_VERSION, value);
         let encode = || {
-            let size = borsh::object_length(&content)? + CHECKSUM_SIZE;
+            let size = borsh::object_length(&content)? + self.get_trailer_size();
             if size > self.max_size {
                 let cause = format!("{size} bytes exceed its limit of {}", self.max_size);
                 return Err(io::Error::new(ErrorKind::FileTooLarge, cause));
@@ -184,9 +192,30 @@ impl DurableFile {
             content.serialize(&mut *bytes)?;
             let checksum = hash_parts(&[&bytes]);
             bytes.extend_from_slice(&checksum.0);
+            if self.has_parity {
+                parity::append_parity(&mut bytes);
+            }
             Ok(bytes)
         };
         encode().map_err(|source| self.to_access_error(source))
+    }
+
+    fn get_trailer_size(&self) -> usize {
+        CHECKSUM_SIZE + if self.has_parity { parity::PARITY_SIZE } else { 0 }
+    }
+
+    fn is_intact(&self, bytes: &[u8]) -> bool {
+        let bytes = if self.has_parity { parity::strip_parity(bytes) } else { Some(bytes) };
+        bytes.is_some_and(has_valid_checksum)
+    }
+
+    /// Returns whether `bytes` are intact afterwards.
+    fn correct_bit(&self, bytes: &mut [u8]) -> bool {
+        if !self.has_parity {
+            return correct_bit(bytes, has_valid_checksum);
+        }
+        parity::correct_bit(bytes);
+        self.is_intact(bytes)
     }
 
     fn read_content(&self) -> Result<Option<Zeroizing<Vec<u8>>>> {
@@ -235,7 +264,7 @@ fn overwrite_content(file: &File, bytes: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-fn is_intact(bytes: &[u8]) -> bool {
+fn has_valid_checksum(bytes: &[u8]) -> bool {
     (bytes.split_last_chunk::<CHECKSUM_SIZE>())
         .is_some_and(|(content, checksum)| hash_parts(&[content]).0 == *checksum)
 }
@@ -273,13 +302,18 @@ mod tests {
     fn every_flipped_bit_is_corrected() {
         let directory = tempfile::tempdir().unwrap();
         let file = DurableFile::new(directory.path().join("file"));
-        file.write(&7u8).unwrap();
-        let original = fs::read(file.get_path()).unwrap();
-        for index in 0..8 * original.len() {
-            let mut content = original.clone();
-            content[index / 8] ^= 1 << (index % 8);
-            fs::write(file.get_path(), content).unwrap();
-            assert!(file.read().unwrap() == Some(7u8) && file.is_damaged().unwrap(), "bit {index}");
+        for file in [file.clone(), file.with_parity()] {
+            file.write(&7u8).unwrap();
+            let original = fs::read(file.get_path()).unwrap();
+            for index in 0..8 * original.len() {
+                let mut content = original.clone();
+                content[index / 8] ^= 1 << (index % 8);
+                fs::write(file.get_path(), content).unwrap();
+                assert!(
+                    file.read().unwrap() == Some(7u8) && file.is_damaged().unwrap(),
+                    "bit {index}"
+                );
+            }
         }
     }
 

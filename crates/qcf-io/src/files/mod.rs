@@ -6,6 +6,7 @@ mod durable;
 mod erase;
 mod kind;
 mod network;
+mod parity;
 #[cfg(unix)]
 mod write;
 
