@@ -1,5 +1,5 @@
-//! The storage of a server's vote journal: the real content and order of writes, with both copies in
-//! memory. A write takes the disk's time, and a power loss meanwhile destroys its copy.
+//! The storage of a server's vote journal: the real content and order of writes, with its copies in
+//! memory. A write takes the disk's time, and a power loss meanwhile destroys its pair.
 
 use std::sync::Arc;
 
@@ -14,13 +14,15 @@ use tokio::sync::RwLock;
 
 use crate::machine::Machine;
 
+type CopyPair = [Option<JournalCopy>; 2];
+
 /// Clones share their content.
 #[derive(Clone)]
 pub struct VoteStorage {
     /// Its lock runs the operations in order, as the journal's thread does.
     pub content: Arc<tokio::sync::Mutex<JournalContent>>,
     /// What the disk holds. A copy is `None` if it is damaged.
-    pub copies: Arc<Mutex<[Option<JournalCopy>; 2]>>,
+    pub copies: Arc<Mutex<[CopyPair; 2]>>,
     /// No sync and no scan ends while a test holds this for writing.
     pub stall_lock: Arc<RwLock<()>>,
 }
@@ -34,7 +36,7 @@ pub struct VoteBlob {
 
 impl Default for VoteStorage {
     fn default() -> Self {
-        Self::from_copies([None, None])
+        Self::from_copies(Default::default())
     }
 }
 
@@ -55,8 +57,9 @@ impl VoteStorage {
         Self::from_copies(self.copies.lock().clone())
     }
 
-    fn from_copies(copies: [Option<JournalCopy>; 2]) -> Self {
-        let content = Arc::new(JournalContent::from_copies(copies.clone()).into());
+    fn from_copies(copies: [CopyPair; 2]) -> Self {
+        let readable_copies = copies.clone().map(|[first, second]| first.or(second));
+        let content = Arc::new(JournalContent::from_copies(readable_copies).into());
         Self { content, copies: Arc::new(copies.into()), stall_lock: Arc::default() }
     }
 }
@@ -98,10 +101,10 @@ impl Blob for VoteBlob {
     async fn sync(&self) -> Result<(), Error> {
         let mut content = self.storage.content.lock().await;
         while let Some((index, copy)) = content.get_pending_write() {
-            self.storage.copies.lock()[index] = None;
+            self.storage.copies.lock()[index] = [None, None];
             drop(self.storage.stall_lock.read().await);
             self.machine.use_disk(self.machine.disk_latency.sync, 1).await;
-            self.storage.copies.lock()[index] = Some(copy);
+            self.storage.copies.lock()[index] = [Some(copy.clone()), Some(copy)];
             content.finish_write();
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! The blobs of the journal, and the order in which its two copies are written. It does no I/O, so a
+//! The blobs of the journal, and the order in which its two pairs of copies are written. It does no I/O, so a
 //! simulation runs it too.
 
 use std::{
@@ -18,7 +18,7 @@ const CHUNK_SIZE: usize = 64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct JournalCopy {
-    /// It grows with each write of a copy.
+    /// It grows with each write of a pair.
     sequence: u64,
     /// The engine has a partition for each epoch, and a blob for each view.
     partitions: BTreeMap<String, BTreeMap<Vec<u8>, SparseBytes>>,
@@ -26,9 +26,9 @@ pub struct JournalCopy {
 
 #[derive(Default)]
 pub struct JournalContent {
-    /// Its sequence is that of the newer copy.
+    /// Its sequence is that of the newer pair.
     current: JournalCopy,
-    /// The copy that is older or damaged. Overwriting the other could lose a vote.
+    /// The pair that is older or damaged. Overwriting the other could lose a vote.
     older_index: usize,
     pending_write_count: usize,
     has_pending_vote: bool,
@@ -61,7 +61,7 @@ impl JournalCopy {
 }
 
 impl JournalContent {
-    /// Takes the newer of the readable `copies`. Both are then due, since the engine sends the votes
+    /// Takes the newer of `copies`, which has one for each readable pair. Both are then due, since the engine sends the votes
     /// that it replays, and a crash may have left one of those in one copy only.
     pub fn from_copies(mut copies: [Option<JournalCopy>; 2]) -> Self {
         let [first, second] = copies.each_ref().map(|copy| copy.as_ref().map(|it| it.sequence));
@@ -87,7 +87,7 @@ impl JournalContent {
         }
     }
 
-    /// Returns the index of the copy to write and sync next, and its content. Only
+    /// Returns the index of the pair to write and sync next, and its content. Only
     /// [`Self::finish_write`] may follow.
     pub fn get_pending_write(&self) -> Option<(usize, JournalCopy)> {
         let copy = || JournalCopy { sequence: self.current.sequence + 1, ..self.current.clone() };
@@ -187,10 +187,8 @@ impl JournalContent {
         let vote_count = count_votes(&bytes);
         change(&mut bytes);
         *blob = SparseBytes::from_bytes(&bytes);
-        // The loss of a certificate makes nobody sign twice, so it waits for its second copy.
-        let has_new_vote = count_votes(&bytes) > vote_count;
-        self.has_pending_vote |= has_new_vote;
-        self.pending_write_count = self.pending_write_count.max(1 + usize::from(has_new_vote));
+        self.has_pending_vote |= count_votes(&bytes) > vote_count;
+        self.pending_write_count = self.pending_write_count.max(1);
         Ok(())
     }
 

@@ -1,14 +1,15 @@
-//! The engine's journal of its votes and certificates: in memory, with two checksummed copies on disk.
+//! The engine's journal of its votes and certificates: in memory, with checksummed copies on disk.
 //!
-//! A vote leaves only after both copies hold it, and they are written one after the other. So a power
-//! loss damages at most one, and after any fault of one the other has every vote that was sent.
+//! There are two *pairs* of copies. A write goes to both files of the older pair, and a vote leaves only
+//! after both are synced. So a power loss damages at most that pair, and two files hold every sent vote.
 //! The *sequence file* lies beside the journal's directory, and names the write of the last vote. It shows
-//! when both copies are missing or outdated. It is not synced, so it may be outdated too, and never
+//! when the newer pair is lost or outdated. It is not synced, so it may be outdated too, and never
 //! overstates.
 
 mod content;
 mod legacy;
 mod pages;
+mod pair_writer;
 
 use std::{
     fs::{self, File, TryLockError},
@@ -21,11 +22,15 @@ use std::{
 use qcf_io::files::{Damage, DurableFile, DurableFileError, sync_parent};
 
 pub use self::content::{BlobHandle, JournalContent, JournalCopy};
-use self::pages::PAGE_SIZE;
 pub(crate) use self::pages::{PAGE_PAYLOAD_SIZE, count_votes};
+use self::{
+    pages::PAGE_SIZE,
+    pair_writer::{PairWriter, WriteFunction},
+};
 
 /// Earlier releases refuse to start if they find these, and so cannot ignore their votes.
-const COPY_NAMES: [&str; 2] = ["journal/copy-0", "journal/copy-1"];
+const COPY_NAMES: [[&str; 2]; 2] =
+    [["journal/copy-0", "journal/copy-1"], ["journal/copy-2", "journal/copy-3"]];
 const SEQUENCE_EXTENSION: &str = "sequence";
 /// Every release locks this file of the journal's directory.
 const LOCK_NAME: &str = ".hold";
@@ -47,6 +52,7 @@ pub struct JournalLock {
 pub struct VoteJournal {
     pub(crate) content: JournalContent,
     files: JournalFiles,
+    writer: PairWriter,
     /// The size of a copy. It rarely changes, since that would make a sync write metadata too.
     padded_size: usize,
     _lock: JournalLock,
@@ -80,7 +86,7 @@ pub struct JournalReport {
 type PaddedCopy = (JournalCopy, Vec<u8>);
 
 struct JournalFiles {
-    copies: [DurableFile; 2],
+    pairs: [[DurableFile; 2]; 2],
     sequence: DurableFile,
 }
 
@@ -123,12 +129,13 @@ impl VoteJournal {
             );
             record_loss(lost_votes)?;
         }
-        let mut journal = Self { content, files, padded_size: 0, _lock: lock };
+        let writer = PairWriter::spawn().map_err(to_io_error(&lock.directory))?;
+        let mut journal = Self { content, files, writer, padded_size: 0, _lock: lock };
         journal.replace_files()?;
         Ok(journal)
     }
 
-    /// Returns once the disk has the content: in one copy, or in both if it has a new vote.
+    /// Returns once the disk has the content in both files of a pair.
     pub(crate) fn sync(&mut self) -> Result<(), JournalError> {
         let vote_sequence = self.content.get_vote_sequence();
         self.write_copies(DurableFile::overwrite)?;
@@ -141,7 +148,7 @@ impl VoteJournal {
     /// New files leave bad sectors behind, and pages that count as clean after a failed sync.
     fn replace_files(&mut self) -> Result<(), JournalError> {
         let directory = self._lock.directory.clone();
-        let copy_directory = directory.join(COPY_NAMES[0]).with_file_name("");
+        let copy_directory = directory.join(COPY_NAMES[0][0]).with_file_name("");
         fs::create_dir_all(&copy_directory)
             .and_then(|()| sync_parent(&copy_directory))
             .and_then(|()| sync_parent(&directory))
@@ -151,16 +158,14 @@ impl VoteJournal {
         legacy::remove_files(&directory)
     }
 
-    fn write_copies(
-        &mut self,
-        write: fn(&DurableFile, &PaddedCopy) -> Result<(), DurableFileError>,
-    ) -> Result<(), JournalError> {
+    fn write_copies(&mut self, write: WriteFunction) -> Result<(), JournalError> {
         while let Some((index, copy)) = self.content.get_pending_write() {
             let size = COPY_OVERHEAD + borsh::object_length(&copy).expect("counting cannot fail");
             if !(size..size + 2 * PAGE_SIZE).contains(&self.padded_size) {
                 self.padded_size = size.next_multiple_of(PAGE_SIZE);
             }
-            write(&self.files.copies[index], &(copy, vec![0; self.padded_size - size]))?;
+            let padded_copy = (copy, vec![0; self.padded_size - size]);
+            self.writer.write_pair(write, &self.files.pairs[index], padded_copy)?;
             self.content.finish_write();
         }
         Ok(())
@@ -179,27 +184,38 @@ impl JournalFiles {
             DurableFile::new(directory.join(name)).with_max_size(MAX_COPY_SIZE).with_parity()
         };
         let sequence = DurableFile::new(directory.with_extension(SEQUENCE_EXTENSION));
-        Self { copies: COPY_NAMES.map(create_copy), sequence }
+        Self { pairs: COPY_NAMES.map(|names| names.map(create_copy)), sequence }
     }
 
     fn load(&self, directory: &Path) -> Result<(JournalContent, JournalReport), JournalError> {
         let mut report = JournalReport::default();
         // It is read first, since a running server writes it last.
         let vote_sequence: Option<u64> = report.read_file(&self.sequence)?;
-        let mut copies = [None, None];
+        let min_sequence = vote_sequence.unwrap_or(0);
+        // The newer copy of each pair.
+        let mut copies: [Option<JournalCopy>; 2] = [None, None];
+        let get_sequence =
+            |copy: &Option<JournalCopy>| copy.as_ref().map(JournalCopy::get_sequence);
         let mut current_count = 0;
-        for (file, copy) in self.copies.iter().zip(&mut copies) {
-            *copy = report.read_file(file)?.map(|(copy, _): PaddedCopy| copy);
-            if copy.as_ref().is_some_and(|copy| Some(copy.get_sequence()) >= vote_sequence) {
-                current_count += 1;
-            } else if vote_sequence > Some(0) {
-                report.faulty_files.push(file.get_path().to_owned());
+        for (pair, newer_copy) in self.pairs.iter().zip(&mut copies) {
+            for file in pair {
+                let copy = report.read_file(file)?.map(|(copy, _): PaddedCopy| copy);
+                let sequence = get_sequence(&copy);
+                current_count += usize::from(sequence >= Some(min_sequence));
+                // The older pair is one write behind.
+                if sequence < min_sequence.checked_sub(1) {
+                    report.faulty_files.push(file.get_path().to_owned());
+                }
+                if sequence > get_sequence(newer_copy) {
+                    *newer_copy = copy;
+                }
             }
         }
         report.faulty_files.sort_unstable();
         report.faulty_files.dedup();
-        // Without the sequence file, only the other copy can show that a copy has lost a write.
-        let required_count = if vote_sequence.is_some() { 1 } else { 2 };
+        // Without the sequence file, any unreadable copy may have been the only one with a vote.
+        let required_count =
+            if vote_sequence.is_some() { 1 } else { COPY_NAMES.as_flattened().len() };
         if current_count < required_count && !report.faulty_files.is_empty() {
             report.lost_votes = Some(LostVotes::Any);
         }
@@ -241,7 +257,9 @@ pub fn inspect_journal(directory: &Path) -> Result<JournalReport, JournalError> 
 /// Returns whether the server writes the entry at `path`, which is below a journal's directory.
 pub fn is_journal_entry(path: &Path) -> bool {
     let is_copy = |name: &&str| Path::new(name).iter().any(|part| path.ends_with(part));
-    COPY_NAMES.iter().any(is_copy) || path.ends_with(LOCK_NAME) || legacy::is_journal_entry(path)
+    COPY_NAMES.as_flattened().iter().any(is_copy)
+        || path.ends_with(LOCK_NAME)
+        || legacy::is_journal_entry(path)
 }
 
 /// A server that has lost its keys follows on a partition of its own, because the engine panics when

@@ -49,7 +49,7 @@ fn either_copy_alone_has_a_vote_when_it_is_sent() {
     // Without the first vote, the engine accepts the second proposal.
     assert_eq!(Keys::new().run_engine(2).unwrap().votes, [notarize(2), VoteSubject::Nullify]);
     let [image, _] = create_images();
-    for name in COPIES {
+    for name in PAIRS[0] {
         let keys = Keys::from_image(&[(name, image[name].clone())].into());
         assert_eq!(keys.run_engine(2).unwrap().votes, [VoteSubject::Nullify], "{name}");
     }
@@ -65,7 +65,10 @@ fn fault_of_one_file_loses_nothing_and_a_start_repairs_it() {
         inject_fault(&keys, name, fault, &earlier_image);
         let list_faulty_files = || inspect_journal(&keys.get_path("votes")).unwrap().faulty_files;
         // A power loss leaves an outdated sequence file, and an upgrade none.
-        if name != SEQUENCE || !matches!(fault, Fault::LostWrite | Fault::Removal) {
+        let is_unchanged = fault == Fault::LostWrite && PAIRS[0].contains(&name);
+        if !is_unchanged
+            && (name != SEQUENCE || !matches!(fault, Fault::LostWrite | Fault::Removal))
+        {
             assert_eq!(list_faulty_files(), [keys.get_path(name)], "{name}, {fault:?}");
         }
         assert!(keys.load_blob() == expected, "{name}, {fault:?}");
@@ -79,14 +82,17 @@ fn fault_of_one_file_loses_nothing_and_a_start_repairs_it() {
 fn faults_of_two_files_lose_no_vote_unnoticed() {
     let [earlier_image, image] = create_images();
     let blob = Keys::from_image(&image).load_blob().unwrap();
-    for names in [COPIES, [COPIES[0], SEQUENCE], [COPIES[1], SEQUENCE]] {
+    let list_later_files = |index| FILES[index + 1..].iter().map(move |&name| [FILES[index], name]);
+    for names in (0..FILES.len()).flat_map(list_later_files) {
         for faults in FAULTS.into_iter().flat_map(|first| FAULTS.map(|second| [first, second])) {
             let keys = Keys::from_image(&image);
             (0..2)
                 .for_each(|index| inject_fault(&keys, names[index], faults[index], &earlier_image));
-            // Without the sequence file, nothing shows that the only readable copy is current.
-            let is_undecided = !faults.contains(&Fault::LostWrite) && faults != [Fault::Removal; 2];
-            let is_lost = (names == COPIES || is_undecided) && !faults.contains(&Fault::OneBit);
+            // Without the sequence file, nothing shows that a readable copy is current.
+            let is_undecided = names[1] == SEQUENCE
+                && !faults.contains(&Fault::LostWrite)
+                && faults != [Fault::Removal; 2];
+            let is_lost = (names == PAIRS[1] || is_undecided) && !faults.contains(&Fault::OneBit);
             let expected = if is_lost { Err(LostVotes::Any) } else { Ok(blob.clone()) };
             assert!(keys.load_blob() == expected, "{names:?}, {faults:?}");
         }
@@ -96,7 +102,7 @@ fn faults_of_two_files_lose_no_vote_unnoticed() {
 #[test]
 fn lost_write_is_noticed_if_the_other_copy_and_the_sequence_file_are_damaged() {
     let [earlier_image, image] = create_images();
-    for (outdated_name, damaged_name) in [COPIES.into(), (COPIES[1], COPIES[0])] {
+    for (outdated_name, damaged_name) in [PAIRS[1].into(), (PAIRS[1][1], PAIRS[1][0])] {
         for fault in [Fault::Garbage, Fault::Zeros, Fault::Removal] {
             let keys = Keys::from_image(&image);
             inject_fault(&keys, outdated_name, Fault::LostWrite, &earlier_image);
@@ -107,7 +113,7 @@ fn lost_write_is_noticed_if_the_other_copy_and_the_sequence_file_are_damaged() {
     }
 }
 
-/// The size is that of an outage of thousands of views. A power loss has torn the other copy.
+/// The size is that of an outage of thousands of views. A power loss has torn the other copies.
 #[test]
 fn flipped_bit_in_the_only_copy_of_a_large_journal_is_corrected() {
     let (keys, blob) = (Keys::new(), vec![7; 4 << 20]);
@@ -116,9 +122,11 @@ fn flipped_bit_in_the_only_copy_of_a_large_journal_is_corrected() {
         handle.write_at(0, blob.clone(), WriteOptions::SYNC).await.unwrap();
     };
     ProcessContext::run(Some(keys.open_journal().unwrap().0), write_blob).unwrap();
-    for (torn_name, flipped_name) in [COPIES.into(), (COPIES[1], COPIES[0])] {
+    for flipped_name in [COPIES[0], COPIES[3]] {
         assert!(keys.load_blob() == Ok(blob.clone()));
-        keys.damage_file(torn_name, |content| content[512..1024].fill(0));
+        for torn_name in COPIES.into_iter().filter(|&name| name != flipped_name) {
+            keys.damage_file(torn_name, |content| content[512..1024].fill(0));
+        }
         keys.damage_file(flipped_name, |content| content[3 << 20] ^= 0x10);
         assert!(keys.load_blob() == Ok(blob.clone()), "{flipped_name}");
     }
@@ -156,27 +164,29 @@ fn loss_is_reported_until_it_is_recorded_and_then_no_more() {
     }
 }
 
-/// The sequence file is older, since it is written last. Each sector of one copy is old or new, and the
-/// other copy is old, or new and synced.
+/// The sequence file is older, since it is written last. Each sector of the written pair is old or new.
+/// One file of the other pair is damaged too.
 #[test]
 fn power_loss_in_any_write_of_a_vote_reports_no_loss() {
     let images @ [old, new] = &create_images();
     let blobs = images.each_ref().map(|image| Keys::from_image(image).load_blob());
-    for (torn_name, other_name) in [COPIES.into(), (COPIES[1], COPIES[0])] {
-        // The other sectors hold only padding.
-        for (other_index, new_sectors) in [0, 1].into_iter().flat_map(|it| [(it, 0..1), (it, 1..8)])
-        {
-            let keys = Keys::from_image(old);
-            keys.write_file(other_name, &images[other_index][other_name]);
-            let range = 512 * new_sectors.start..512 * new_sectors.end;
-            keys.damage_file(torn_name, |it| {
-                it[range.clone()].copy_from_slice(&new[torn_name][range])
+    // The sectors after the first hold only padding and the checksum.
+    let ranges = [0..0, 0..512, 512..PAGE_SIZE, 0..PAGE_SIZE];
+    let range_pairs =
+        ranges.iter().flat_map(|first| ranges.iter().map(move |second| [first, second]));
+    for (new_ranges, damaged_name) in range_pairs.flat_map(|it| PAIRS[0].map(|name| (it, name))) {
+        let keys = Keys::from_image(old);
+        inject_fault(&keys, damaged_name, Fault::Garbage, old);
+        for (name, range) in PAIRS[1].into_iter().zip(new_ranges) {
+            keys.damage_file(name, |it| {
+                it[range.clone()].copy_from_slice(&new[name][range.clone()])
             });
-            assert!(
-                keys.load_blob() == blobs[other_index],
-                "{torn_name}, {other_index}, {new_sectors:?}"
-            );
         }
+        let is_written = new_ranges.contains(&&(0..PAGE_SIZE));
+        assert!(
+            keys.load_blob() == blobs[usize::from(is_written)],
+            "{new_ranges:?}, {damaged_name}"
+        );
     }
 }
 
@@ -224,7 +234,7 @@ fn start_waits_for_unreadable_copies_and_then_reports_their_loss() {
             if is_transient {
                 scope.spawn(|| {
                     thread::sleep(Duration::from_secs(1));
-                    fs::rename(keys.get_path("moved"), keys.get_path(COPIES[1])).unwrap();
+                    fs::rename(keys.get_path("moved"), keys.get_path(COPIES[3])).unwrap();
                 });
             }
             assert_eq!(keys.load_blob().is_ok_and(|blob| !blob.is_empty()), is_transient);
@@ -242,7 +252,7 @@ fn inaccessible_copy_fails_the_start_with_the_error_of_the_system() {
 }
 
 #[test]
-fn failed_write_of_either_copy_is_reported_and_no_vote_is_sent() {
+fn failed_write_of_any_copy_is_reported_and_no_vote_is_sent() {
     for name in COPIES {
         let keys = Keys::new();
         let replace_copy = |_| {

@@ -17,9 +17,16 @@ use tokio::{sync::mpsc, time::timeout};
 
 pub const PAGE_SIZE: usize = 4096;
 pub const PARTITION: &str = "v1-epoch-0";
-pub const COPIES: [&str; 2] = ["votes/journal/copy-0", "votes/journal/copy-1"];
+pub const COPIES: [&str; 4] = [
+    "votes/journal/copy-0",
+    "votes/journal/copy-1",
+    "votes/journal/copy-2",
+    "votes/journal/copy-3",
+];
+/// In [`create_images`], the pairs that the notarize vote and the nullify vote were written to.
+pub const PAIRS: [[&str; 2]; 2] = [[COPIES[0], COPIES[1]], [COPIES[2], COPIES[3]]];
 pub const SEQUENCE: &str = "votes.sequence";
-pub const FILES: [&str; 3] = [COPIES[0], COPIES[1], SEQUENCE];
+pub const FILES: [&str; 5] = [COPIES[0], COPIES[1], COPIES[2], COPIES[3], SEQUENCE];
 /// The engine nullifies after 5.5 of these.
 const ROUND_TRIP: Duration = Duration::from_millis(250);
 

@@ -82,5 +82,5 @@ fn copies_grow_with_the_views_and_shrink_after_their_removal() {
         }
     };
     ProcessContext::run(Some(keys.open_journal().unwrap().0), remove_blobs).unwrap();
-    assert_eq!((get_sizes(), keys.load_blob()), ([PAGE_SIZE as u64; 2], Ok(vec![1; 100])));
+    assert_eq!((get_sizes(), keys.load_blob()), ([PAGE_SIZE as u64; 4], Ok(vec![1; 100])));
 }

@@ -29,7 +29,7 @@ fn every_receipt_survives_a_power_loss_everywhere() {
 }
 
 /// The power fails during a later write of a copy of the vote journal in each round.
-/// Then either nothing else happens, or every server that has two copies loses the same one.
+/// Then either nothing else happens, or every server also loses the same copy.
 #[test]
 fn a_bare_quorum_resumes_after_a_power_loss_in_any_write_and_the_loss_of_a_copy() {
     let mut torn_count = 0;
@@ -37,7 +37,7 @@ fn a_bare_quorum_resumes_after_a_power_loss_in_any_write_and_the_loss_of_a_copy(
         cluster.check_convergence().await;
         for round in 0..90 {
             let is_writing = |server: &qcf_testing::cluster::Server| {
-                server.disk.votes.copies.lock().iter().any(Option::is_none)
+                server.disk.votes.copies.lock().iter().flatten().any(Option::is_none)
             };
             for _ in 0..round / 3 {
                 cluster.run_for(2).await;
@@ -48,10 +48,11 @@ fn a_bare_quorum_resumes_after_a_power_loss_in_any_write_and_the_loss_of_a_copy(
             for server in 0..4 {
                 cluster.crash_server(server).await;
                 let votes = &mut cluster.servers[server].disk.votes;
-                if votes.copies.lock().iter().any(Option::is_none) {
+                if votes.copies.lock().iter().flatten().any(Option::is_none) {
                     torn_count += 1;
-                } else if round % 3 < 2 {
-                    votes.copies.lock()[round % 3] = None;
+                }
+                if round % 3 < 2 {
+                    votes.copies.lock()[round % 3][round % 2] = None;
                     *votes = votes.copy_synced().await;
                 }
             }

@@ -22,7 +22,7 @@ fn a_flipped_bit_in_every_vote_journal_is_found_and_stops_no_server() {
     source.send(ADDRESS, "before the damage");
     cluster.kill_servers(&[0, 1, 2, 3]);
     for (index, offset) in [1, 100, PAGE_SIZE + 9, 2 * PAGE_SIZE - 3].into_iter().enumerate() {
-        for name in ["copy-0", "copy-1"] {
+        for name in ["copy-0", "copy-1", "copy-2", "copy-3"] {
             let path = get_journal_directory(&cluster, index).join(name);
             let mut content = fs::read(&path).unwrap();
             let offset = offset % content.len();

@@ -166,7 +166,8 @@ fn check_fails_for_a_damaged_journal_and_only_for_inaccessible_entries_of_the_se
     for name in ["mailboxes/lost+found", "index/lost+found", "mailboxes/snapshot.bak"] {
         create_link(data.join(name));
     }
-    let copy_paths = ["copy-0", "copy-1"].map(|name| votes.join("journal").join(name));
+    let copy_paths =
+        ["copy-0", "copy-1", "copy-2", "copy-3"].map(|name| votes.join("journal").join(name));
     let copies = copy_paths.each_ref().map(|path| fs::read(path).unwrap());
     copy_paths.iter().for_each(|path| fs::write(path, [0xa5; 512]).unwrap());
     expect_checks([("disk", None), ("vote_journal", Some("marks itself as restored"))]);
