@@ -82,8 +82,10 @@ impl Attempt {
         let Some((roster, stored)) = DurableFile::new(&path).read::<(Roster, StoredKeys)>()? else {
             return Ok(None);
         };
-        let signing_key = multisig::SigningKey::from_bytes(&stored.signing_key)
-            .map_err(|error| Error::InvalidFile { path, reason: error.to_string() })?;
+        let signing_key =
+            multisig::SigningKey::from_bytes(&stored.signing_key).map_err(|error| {
+                Error::InvalidFile { path, reason: error.to_string(), source: None }
+            })?;
         Ok(Some((roster, RosterKeys { signing_key, share: Zeroizing::new(stored.share) })))
     }
 

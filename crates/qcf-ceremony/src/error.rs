@@ -15,8 +15,9 @@ use crate::progress::Progress;
 pub enum Error {
     #[error("cannot access {path}: {source}")]
     Io { path: PathBuf, source: io::Error },
+    /// `source` is the error of a read from a bad sector.
     #[error("invalid file {path}: {reason}")]
-    InvalidFile { path: PathBuf, reason: String },
+    InvalidFile { path: PathBuf, reason: String, source: Option<io::Error> },
     /// The file is intact, so it must not be treated as damaged.
     #[error(
         "{path} has key file format version {version}, which only a later release of qcf reads"
@@ -60,9 +61,11 @@ impl From<VerifyError> for Error {
 impl From<DurableFileError> for Error {
     fn from(error: DurableFileError) -> Self {
         match error {
-            DurableFileError::Damaged { path, damage } => {
-                Self::InvalidFile { path, reason: damage.to_string() }
-            }
+            DurableFileError::Damaged { path, damage } => Self::InvalidFile {
+                path,
+                reason: damage.to_string(),
+                source: damage.to_read_error(),
+            },
             DurableFileError::Inaccessible { path, source } => Self::Io { path, source },
             DurableFileError::UnsupportedVersion { path, version } => {
                 Self::UnsupportedVersion { path, version }
@@ -75,7 +78,9 @@ impl From<DocumentError> for Error {
     fn from(error: DocumentError) -> Self {
         match error {
             DocumentError::Io { path, source } => Self::Io { path, source },
-            DocumentError::Invalid { path, reason } => Self::InvalidFile { path, reason },
+            DocumentError::Invalid { path, reason } => {
+                Self::InvalidFile { path, reason, source: None }
+            }
         }
     }
 }

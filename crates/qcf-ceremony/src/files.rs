@@ -39,7 +39,8 @@ pub trait Document: Serialize + DeserializeOwned {
     fn validate(&self) -> Result<(), Error>;
 
     fn load(path: &Path) -> Result<Self, Error> {
-        let invalid = |reason: String| Error::InvalidFile { path: path.into(), reason };
+        let invalid =
+            |reason: String| Error::InvalidFile { path: path.into(), reason, source: None };
         let mut table: toml::Table =
             toml::from_str(&read_document(path)?).map_err(|error| invalid(error.to_string()))?;
         let format = table.remove("format");

@@ -275,7 +275,7 @@ impl KeyDirectory {
         let exists = path.try_exists().map_err(Error::wrap_io(&path))?;
         match exists.then(|| restore_network_file(&path).map_err(Error::from)).transpose() {
             Err(Error::Io { path, source }) if is_media_error(&source) => {
-                Err(Error::InvalidFile { path, reason: source.to_string() })
+                Err(Error::InvalidFile { path, reason: source.to_string(), source: Some(source) })
             }
             result => result,
         }

@@ -238,7 +238,7 @@ impl JournalReport {
     ) -> Result<Option<T>, JournalError> {
         let (value, is_damaged) = match file.read() {
             Err(DurableFileError::Damaged { damage, .. }) => {
-                self.has_bad_sector |= damage == Damage::BadSector;
+                self.has_bad_sector |= matches!(damage, Damage::BadSector { .. });
                 (None, true)
             }
             result => (result?, file.is_damaged()?),

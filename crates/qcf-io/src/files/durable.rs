@@ -51,10 +51,18 @@ pub enum Damage {
     #[error("the checksum does not match")]
     Checksum,
     /// A later read may succeed.
-    #[error("the disk cannot read it")]
-    BadSector,
+    #[error("the disk cannot read it: {}", io::Error::from_raw_os_error(*errno))]
+    BadSector { errno: i32 },
     #[error("it holds another kind of value")]
     Content,
+}
+
+impl Damage {
+    /// Returns the error of the system, if a read failed.
+    pub fn to_read_error(self) -> Option<io::Error> {
+        let Self::BadSector { errno } = self else { return None };
+        Some(io::Error::from_raw_os_error(errno))
+    }
 }
 
 type Result<T> = std::result::Result<T, DurableFileError>;
@@ -224,7 +232,9 @@ impl DurableFile {
             Err(error) => match error.kind() {
                 ErrorKind::NotFound => Ok(None),
                 ErrorKind::FileTooLarge => Err(self.to_damage_error(Damage::Checksum)),
-                _ if is_media_error(&error) => Err(self.to_damage_error(Damage::BadSector)),
+                _ if let Some(errno) = error.raw_os_error().filter(|_| is_media_error(&error)) => {
+                    Err(self.to_damage_error(Damage::BadSector { errno }))
+                }
                 _ => Err(self.to_access_error(error)),
             },
         }
