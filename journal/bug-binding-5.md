@@ -6,6 +6,8 @@
 
 **Fix.** A send or an edit tries the lock once. If it is held, the note goes to a deferred file, which needs no lock, and only then does the call wait. The next transaction of any process applies the file by the rules of `save_edit`. That wait can therefore be cancelled at once.
 
+**A bug in the fix.** A waiting send's draft looked like an unsent copy, so a concurrent send of the same text deleted it, and the first failed as if the user had cancelled it. A simulation test with concurrent sends found that. Such a draft now has a mark, and gets no tombstone. `send_that_waits_for_the_lock_is_cancelled_only_by_its_own_deletion` was seen failing without it.
+
 **Not chosen.** Deferring only at a cancellation loses the note to a kill. A longer timeout only moves the limit.
 
 **Cost.** Two more syncs for a send that finds the lock held.

@@ -9,8 +9,19 @@ use crate::{Draft, Recipient};
 /// Part of the stored format.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum DeferredChange {
-    SaveDraft { id: Digest, recipient: Recipient, note: String, expected_version: Option<Digest> },
+    SaveDraft {
+        id: Digest,
+        recipient: Recipient,
+        note: String,
+        expected_version: Option<Digest>,
+    },
     SetReportMarks(Vec<Digest>, ReportMark),
+    SaveWaitingSend {
+        id: Digest,
+        recipient: Recipient,
+        note: String,
+        expected_version: Option<Digest>,
+    },
 }
 
 impl Profile {
@@ -28,6 +39,21 @@ impl Profile {
             expected_version,
         })
     }
+
+    /// Like [`Self::defer_edit`], for the draft of a send that now waits for the lock.
+    pub(crate) fn defer_send(
+        &self,
+        draft: &Draft,
+        expected_version: Option<Digest>,
+    ) -> Result<(), ProfileError> {
+        let Draft { id, recipient, note } = draft.clone();
+        self.storage.defer_change(&DeferredChange::SaveWaitingSend {
+            id,
+            recipient,
+            note,
+            expected_version,
+        })
+    }
 }
 
 impl DeferredChange {
@@ -35,6 +61,9 @@ impl DeferredChange {
         match self {
             Self::SaveDraft { id, recipient, note, expected_version } => {
                 transaction.save_edit(&Draft { id, recipient, note }, expected_version).map(drop)
+            }
+            Self::SaveWaitingSend { id, recipient, note, expected_version } => {
+                transaction.save_waiting_send(&Draft { id, recipient, note }, expected_version)
             }
             Self::SetReportMarks(ids, mark) => transaction.set_report_marks(&ids, mark),
         }

@@ -70,7 +70,7 @@ impl Client {
         }
         match self.profile.read(|transaction| transaction.find_conflict(draft, version))? {
             Some(conflict) => Err(conflict.cause.into()),
-            None => Ok(self.profile.defer_edit(draft, version).map(|()| None)?),
+            None => Ok(self.profile.defer_send(draft, version).map(|()| None)?),
         }
     }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::Digest;
 
-use super::{OutboxEntry, SendStatus, attempt::SendAttempt};
+use super::{OutboxEntry, SendStatus, attempt::SendAttempt, editing::WaitingSend};
 use crate::{
     InputError, Profile, ProfileError,
     profile::{Entry, OpenRequest, StorageResult, Transaction},
@@ -243,6 +243,7 @@ impl Transaction<'_> {
         draft: &Draft,
     ) -> StorageResult<SendAttempt> {
         self.delete_unsent_copies(draft)?;
+        self.delete::<WaitingSend>(&draft.id)?;
         self.put(draft)?;
         self.put(&StartedSend(draft.id))?;
         self.start_attempt(profile, draft.id)
@@ -338,6 +339,7 @@ impl Transaction<'_> {
     pub(super) fn replace_draft_with_tombstone(&self, draft_id: Digest) -> StorageResult<()> {
         self.delete::<Draft>(&draft_id)?;
         self.delete::<StartedSend>(&draft_id)?;
+        self.delete::<WaitingSend>(&draft_id)?;
         self.delete::<LatestRecord>(&draft_id)?;
         self.put(&Tombstone(draft_id))
     }

@@ -45,6 +45,19 @@ impl Entry for Resend {
     }
 }
 
+/// Marks the draft of a send that has not had the profile's lock yet, so it has no running attempt.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct WaitingSend(Digest);
+
+impl Entry for WaitingSend {
+    const TABLE: &'static str = "waiting_send";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.0
+    }
+}
+
 impl Draft {
     /// Identifies the recipient and the note. It is not stored.
     pub fn get_version(&self) -> Digest {
@@ -129,6 +142,17 @@ impl Transaction<'_> {
         Ok(Some(conflict))
     }
 
+    pub(crate) fn save_waiting_send(
+        &self,
+        draft: &Draft,
+        expected_version: Option<Digest>,
+    ) -> StorageResult<()> {
+        match self.save_edit(draft, expected_version)? {
+            None => self.put(&WaitingSend(draft.id)),
+            Some(_) => Ok(()),
+        }
+    }
+
     /// Returns why `draft` may be neither stored nor sent under its id.
     pub(super) fn find_conflict(
         &self,
@@ -174,7 +198,11 @@ impl Transaction<'_> {
                 && other.has_same_text(draft)
                 && !self.has_running_attempt(&other.id)?
             {
-                self.replace_draft_with_tombstone(other.id)?;
+                // A tombstone would cancel a waiting send, which stores its draft again if it still runs.
+                match self.delete::<WaitingSend>(&other.id)? {
+                    true => _ = self.delete::<Draft>(&other.id)?,
+                    false => self.replace_draft_with_tombstone(other.id)?,
+                }
             }
         }
         for Resend { entry_id, draft_id } in self.list()? {

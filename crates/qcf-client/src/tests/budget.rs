@@ -10,7 +10,7 @@ use super::{
     simulation::Simulation,
     user::{User, get_ada},
 };
-use crate::{Draft, FetchOptions, Freshness, Listing, Profile, Recipient};
+use crate::{Draft, FetchOptions, Freshness, Listing, Profile, Recipient, SendOptions};
 
 /// In real time. Only a failing test waits this long.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -87,4 +87,21 @@ fn deferred_draft_overwrites_no_text_and_revives_no_deleted_draft() {
         Vec::from_iter(drafts.iter().map(|it| &it.note)),
         ["same", "stored", "new", "edited"]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_that_waits_for_the_lock_is_cancelled_only_by_its_own_deletion() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
+    let [first, waiting, deleted] = [(); 3].map(|()| Draft::new(recipient.clone(), "note"));
+    let commit = start_commit(user.get_profile(), Committer::OtherProcess).await;
+    for draft in [&waiting, &deleted] {
+        assert!(user.try_claim_draft(draft, &SendOptions::default()).unwrap().is_none());
+    }
+    drop(commit);
+    user.get_profile().delete(&deleted.id).unwrap();
+    let _first_claim = user.claim_draft(first).unwrap();
+    assert!(user.claim_draft(waiting).is_ok());
+    assert!(user.claim_draft(deleted).is_err());
 }
