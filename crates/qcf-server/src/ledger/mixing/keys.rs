@@ -290,3 +290,22 @@ pub fn create_dkg_context(network: &Network, number: u64) -> DkgContext {
         server_count: server_count as u16,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qcf_mixnet::{KEY_COUNT, PointBytes};
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_f_servers_claim_first_does_not_count() {
+        let mut dkg = Dkg::new(0, 0);
+        for server in 0..27 {
+            let commitments = vec![[PointBytes([u8::from(server < 13); 32]); KEY_COUNT]];
+            let key = KeySet { server_count: 40, commitments };
+            let step = DkgStep::Ready { dealings_digest: dkg.hash_dealings(), key };
+            dkg.apply_step(server, &step, 40, 0);
+        }
+        assert_eq!(dkg.list_holders(), Signers::from_iter(13..27));
+    }
+}
