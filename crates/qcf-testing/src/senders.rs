@@ -22,6 +22,8 @@ use crate::cluster::{Cluster, USED_MAILBOX_COUNT};
 const REQUEST_TIMEOUT_MS: u64 = 1500;
 /// The least time between two requests of a sender.
 const RETRY_INTERVAL_MS: u64 = 300;
+/// From the first read of a damaged manifest to its repair.
+const REPAIR_TIMEOUT_MS: u64 = 10_000;
 
 /// One submission. Its sender repeats it until it is accepted, and then does nothing.
 pub struct Send {
@@ -126,6 +128,9 @@ impl Cluster {
             |cluster: &Self| cluster.list_honest_replicas().into_iter().all(is_finished);
         let duration_ms =
             self.wait_until("every batch is finished", timeout_ms, are_finished).await;
+        let are_readable =
+            |cluster: &Self| cluster.list_honest_replicas().into_iter().all(can_read_manifests);
+        self.wait_until("the manifests are repaired", REPAIR_TIMEOUT_MS, are_readable).await;
         self.list_honest_replicas().into_iter().for_each(|replica| self.check_deliveries(replica));
         duration_ms
     }
@@ -269,6 +274,19 @@ impl Cluster {
             replicas.filter(|replica| replica.get_serving_tip().is_ok()).cloned().collect();
         replicas.choose(&mut self.rng).cloned()
     }
+}
+
+/// A server declines to read a damaged log, and then repairs it.
+fn can_read_manifests(replica: &ReplicaHandle) -> bool {
+    let Some(tip) = replica.get_tip() else { return false };
+    tip.get_ledger().list_periods().map(get_manifest_log).all(|log| {
+        let length = tip.get_ledger().get_length(log);
+        split_into_pages(0..length).all(|page| {
+            replica
+                .read_page(&PageRequest { log, length, start: page.start, end: page.end })
+                .is_ok()
+        })
+    })
 }
 
 fn read_records(replica: &ReplicaHandle, head: &VerifiedHead) -> Vec<Record> {
