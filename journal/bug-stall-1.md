@@ -18,6 +18,17 @@
 
 **Not fixed.** A lower threshold for doubling lets faulty leaders, who can get a block notarized late, lengthen every timeout. A candidate is to lengthen only a server's own certification timeout by its own measured sync time, which no peer controls. It was not built.
 
+**An attempt that was set aside.** The threshold for doubling was lowered by the servers that had been down throughout the failed views, since those cannot be the faulty leaders that it allows for. One seed each, with f down, while a vote waited for two syncs in turn:
+
+| Servers | The slow server's sync | Longest gap before | After |
+|---|---|---|---|
+| 40 | 200 ms | 32 s | 14 s |
+| 40 | 100 ms | 5.8 s | 6.0 s |
+| 7 | 100 ms | 11.6 s | 11.6 s |
+| 7 | 200 ms | 15.7 s | 15.7 s |
+
+No row reached 3 s, so it was not kept. These rows also showed that the second sync had made the stall worse, and a vote now waits for one.
+
 **Added for a real run.** Each server logs `a view failed` unless the leader is down, and `a sync of the block log was slow` from 100 ms. The vote journal's syncs are not timed. No test checks these lines.
 
 | Fields of `a view failed` | Points to |
