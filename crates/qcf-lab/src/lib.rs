@@ -12,6 +12,7 @@ mod load;
 pub mod phone;
 mod record_writer;
 mod reference;
+pub mod regions;
 pub mod replay;
 mod report;
 mod send;

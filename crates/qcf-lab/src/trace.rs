@@ -3,19 +3,21 @@
 use std::{
     collections::BTreeSet,
     io::{BufRead, Write},
+    num::NonZero,
     ops::Range,
     path::Path,
 };
 
 use qcf_protocol::{
-    SlotSettings,
+    Parameters, SlotSettings,
     address::Address,
     constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MAX_SLOT_S, MIN_SERVER_COUNT},
     envelope,
+    parameters::get_default_mailbox_bits,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{phone::Impairments, send::FREE_SETTINGS};
+use crate::{phone::PhoneLink, regions::Regions, send::FREE_SETTINGS};
 
 /// At this difficulty every counter solves a record's puzzle. Verifying costs as much as at any other.
 pub const FREE_RECORD_DIFFICULTY: u32 = 4;
@@ -38,6 +40,9 @@ pub struct Header {
     pub history_rate: f64,
     #[serde(default)]
     pub history_skewed: bool,
+    /// The cover that each mailbox received in each hour of `history_s`, beside `history_rate`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_cover_per_hour: Option<f64>,
     /// The expired cover records in each mailbox that precede a direct backlog.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub old_records: Option<usize>,
@@ -58,6 +63,9 @@ pub struct Header {
     /// drawn from that model; without it, from the recipients of the trace's sends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reporters: Option<u64>,
+    /// Each reporter stands for this many consecutive ranks of a larger network. `None` means 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ranks_per_reporter: Option<NonZero<u16>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ramp: Option<Ramp>,
     /// The addresses that share the desk mailbox.
@@ -65,6 +73,8 @@ pub struct Header {
     pub desks: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference_phones: Option<ReferencePhones>,
+    #[serde(flatten)]
+    pub regions: Regions,
 }
 
 /// How many of a trace's phones are reference phones, and their link.
@@ -72,7 +82,7 @@ pub struct Header {
 pub struct ReferencePhones {
     pub count: usize,
     #[serde(flatten)]
-    pub impairments: Impairments,
+    pub link: PhoneLink,
 }
 
 /// Makes the send rate react to latency: see docs/lab.md.
@@ -96,9 +106,20 @@ pub struct Event {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 pub enum Operation {
-    Send { to: String, body_bytes: usize },
-    Fetch { address: String, offline_s: u64 },
-    Register { address: String },
+    Send {
+        to: String,
+        body_bytes: usize,
+    },
+    Fetch {
+        address: String,
+        offline_s: u64,
+        /// Whether no person waits for the result.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_background: bool,
+    },
+    Register {
+        address: String,
+    },
     Fault(Fault),
     MixFault(MixFault),
 }
@@ -315,10 +336,27 @@ impl Header {
         }
     }
 
-    /// Returns the number of records that the log holds before time 0.
+    /// Returns the cover records that each mailbox holds before time 0.
+    pub fn count_mailbox_cover(&self) -> u64 {
+        (self.history_s as f64 / 3600.0 * self.history_cover_per_hour.unwrap_or(0.0)).round() as u64
+    }
+
+    /// Returns the records of all logs before time 0 in a network of the default size, with cover.
+    pub fn count_initial_records(&self) -> u64 {
+        let cover_count =
+            self.count_mailbox_cover().saturating_mul(count_mailboxes(self.users).into());
+        self.count_backlog_records().saturating_add(cover_count)
+    }
+
+    /// Returns the number of sends that the logs hold before time 0.
     pub fn count_backlog_records(&self) -> u64 {
         (self.history_s as f64 * self.history_rate).round() as u64
     }
+}
+
+/// Returns the default number of logs for `user_count` users, the desk mailbox included.
+pub fn count_mailboxes(user_count: u64) -> u32 {
+    Parameters::new(get_default_mailbox_bits(user_count)).get_layout(0).get_mailbox_count()
 }
 
 impl Ramp {
@@ -362,6 +400,10 @@ fn parse_header(line: &str) -> Result<Header, String> {
     if header.history_rate < 0.0 {
         return Err(format!("history_rate {} is negative", header.history_rate));
     }
+    if let Some(rate) = header.history_cover_per_hour.filter(|rate| *rate < 0.0) {
+        return Err(format!("history_cover_per_hour {rate} is negative"));
+    }
+    header.regions.validate(header.nodes).map_err(|error| error.to_string())?;
     if let Some(slot_s) = header.slot_s.filter(|slot_s| !(1..=MAX_SLOT_S).contains(slot_s)) {
         return Err(format!("slot_s {slot_s} is not between 1 and {MAX_SLOT_S}"));
     }
@@ -369,7 +411,7 @@ fn parse_header(line: &str) -> Result<Header, String> {
         return Err("ramp.step_s must be at least 1".into());
     }
     if let Some(phones) = header.reference_phones {
-        phones.impairments.validate().map_err(|error| error.to_string())?;
+        phones.link.validate().map_err(|error| error.to_string())?;
     }
     let canonicalize = |text: &String| match Address::parse(text) {
         Ok(address) => Ok(address.as_str().to_owned()),

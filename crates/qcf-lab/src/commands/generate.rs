@@ -13,7 +13,8 @@ const MAX_SCALE: f64 = 20.0;
 #[derive(clap::Args)]
 pub struct Arguments {
     profile: Profile,
-    /// Multiplies users, rates and backlog, but not the server count or the durations
+    /// Multiplies users, rates and backlog, but not the server count or the durations.
+    /// `shutdown`, `alert` and `eviction` keep each phone's download
     #[arg(long, default_value_t = 1.0, value_parser = parse_scale)]
     scale: f64,
     #[arg(long, default_value_t = 0)]
@@ -27,7 +28,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> CommandResult {
     let Arguments { profile, scale, seed, servers, variant } = arguments;
-    variant.impairments.validate().or_bad_input()?;
+    variant.validate(profile).or_bad_input()?;
     let trace = generate_variant(profile, scale, seed, servers.into(), variant);
     match trace.write(BufWriter::new(io::stdout().lock())) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),

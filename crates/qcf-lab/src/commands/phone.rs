@@ -8,7 +8,7 @@ use qcf::outcome::{CommandResult, OrBadInput, Report};
 use super::options::{parse_executable, parse_server_count};
 use crate::{
     phone::{
-        Impairments,
+        LinkOptions, PhoneLink,
         idle::{Series, measure_idle_fetches},
     },
     statistics::get_percentile,
@@ -28,13 +28,14 @@ pub struct Arguments {
     #[arg(long, default_value_t = 7, value_parser = parse_server_count())]
     servers: u16,
     #[command(flatten)]
-    impairments: Impairments,
+    link: LinkOptions,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { executables, records, runs, servers, impairments } = arguments;
-    impairments.validate().or_bad_input()?;
-    let series = measure_idle_fetches(&executables, &records, (servers, runs), impairments)?;
+    let Arguments { executables, records, runs, servers, link } = arguments;
+    let link = link.apply_to(PhoneLink::REFERENCE);
+    link.validate().or_bad_input()?;
+    let series = measure_idle_fetches(&executables, &records, (servers, runs), link)?;
     Ok(create_wait_report(&series))
 }
 

@@ -14,6 +14,9 @@ use crate::trace::{Action, Event, Fault, Mode, Operation, Role, Target};
 const STORM_FAULT_MS: u64 = 10_000;
 /// When no server of `outage-storm` runs.
 pub const OUTAGE_S: Range<u64> = 15..75;
+/// When the evicted servers of `eviction` are down.
+pub const EVICTION_S: Range<u64> = 10..30;
+const EVICTED_PERCENT: usize = 40;
 /// When all Byzantine servers of `hostile` switch to these modes, which they take in turn. Invalid
 /// blocks come first, while no penalty excludes their leaders. Forged certificates get a server
 /// disconnected, so they come with the restart, which forgets that, and at the end.
@@ -76,6 +79,18 @@ impl FaultSchedule {
         let servers = self.draw_servers(self.server_count - self.fault_limit + 1);
         self.push(restart_ms, Action::Restart, Target::Indexes(servers), None);
         self.push(restart_ms + STORM_FAULT_MS, Action::Kill, Target::Role(Role::Leader), None);
+        self.events
+    }
+
+    /// Kills 16 servers and wipes 12 of them, and restarts all 16 after [`EVICTION_S`].
+    pub fn build_eviction(mut self) -> Vec<Event> {
+        let evicted = self
+            .draw_servers((self.server_count * EVICTED_PERCENT / 100).max(self.fault_limit + 1));
+        let wiped = evicted[..(self.fault_limit - 1).max(1)].to_vec();
+        let [start_ms, end_ms] = [EVICTION_S.start, EVICTION_S.end].map(|time_s| time_s * 1000);
+        self.push(start_ms, Action::Kill, Target::Indexes(evicted.clone()), None);
+        self.push((start_ms + end_ms) / 2, Action::Wipe, Target::Indexes(wiped), None);
+        self.push(end_ms, Action::Restart, Target::Indexes(evicted), None);
         self.events
     }
 

@@ -1,6 +1,8 @@
 //! `qcf-lab generate`: seeded traces of the benchmark profiles.
 
+mod cover;
 mod faults;
+mod harder_target;
 pub mod recipients;
 
 use std::ops::Range;
@@ -17,7 +19,7 @@ use self::{
     recipients::{RecipientModel, format_user_address},
 };
 use crate::{
-    phone::Impairments,
+    phone::{LinkOptions, PhoneLink},
     reference,
     trace::{Event, Header, MixAction, MixFault, Operation, Ramp, ReferencePhones, Trace},
 };
@@ -79,6 +81,12 @@ pub enum Profile {
     Slots,
     /// In such a slot, one unlisted address gets 45,000 sends and a flood of 8 cores
     HotSpot,
+    /// 10 million users in 5 regions: 300,000 slow phones reconnect in 180 s after 7 days; 13 servers are killed
+    Shutdown,
+    /// 10 million users in 5 regions: 1 million phones reconnect in 120 s, a tenth with a person waiting; 13 servers are killed
+    Alert,
+    /// 16 servers are lost for 20 s, and 12 of them rebuild the logs during the storm of `shutdown`
+    Eviction,
 }
 
 /// How a trace differs from the reference setting.
@@ -87,8 +95,8 @@ pub struct Variant {
     /// List no reporter as a desk [default: the 300 busiest]
     #[arg(long)]
     no_desks: bool,
-    /// The length of the backlog, for which a storm's phones were offline [default: 1]
-    #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u64).range(1..=24))]
+    /// The length of the backlog, for which a storm's phones were offline [default: 1, or 168]
+    #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u64).range(1..=720))]
     offline_hours: Option<u64>,
     /// Scales the phones of a storm, and nothing else [default: 100]
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u16).range(1..=600))]
@@ -99,8 +107,23 @@ pub struct Variant {
     /// Make the sends of a slot of 10 minutes within --slot-s, and omit the storm
     #[arg(long, requires = "slot_s")]
     compress_slot: bool,
+    /// The cover of the backlog in each mailbox [default: what the default settings add]
+    #[arg(long, value_name = "RECORDS")]
+    cover_per_hour: Option<u16>,
+    /// The number of reference phones [default: 1,000 times the scale]
+    #[arg(long, value_name = "COUNT")]
+    reference_phones: Option<usize>,
     #[command(flatten)]
-    pub impairments: Impairments,
+    link: LinkOptions,
+    #[command(flatten)]
+    harder_target: harder_target::Options,
+}
+
+impl Variant {
+    pub fn validate(&self, profile: Profile) -> anyhow::Result<()> {
+        self.link.apply_to(PhoneLink::REFERENCE).validate()?;
+        self.harder_target.validate(profile)
+    }
 }
 
 /// Builds the trace of `profile`. `scale` multiplies users, rates and backlog.
@@ -125,6 +148,9 @@ pub fn generate_variant(
         Profile::Peak | Profile::LeaderCrash | Profile::Chaos | Profile::Hostile => {
             generator.add_peak(PEAK_S)
         }
+        Profile::Shutdown | Profile::Alert | Profile::Eviction => {
+            generator.add_harder_target(profile)
+        }
         Profile::Ramp => generator.add_ramp(),
         Profile::Slots => {
             let [end_ms, slot_ms] = generator.add_slot(0.0).map(|time_s| time_s * 1000);
@@ -148,12 +174,20 @@ pub fn generate_variant(
     }
     let schedule = FaultSchedule::new(server_count, generator.rng.random());
     let mut trace = generator.trace;
+    if trace.header.history_s > 0 {
+        let default = cover::compute_default_cover_per_hour(&trace.header);
+        trace.header.history_cover_per_hour =
+            Some(variant.cover_per_hour.map_or(default, f64::from));
+    }
     trace.header.cold_start = profile == Profile::StormCold;
     trace.events.extend(match profile {
         Profile::Hostile => schedule.build_hostile(),
         Profile::Onboarding => schedule.build_onboarding(),
         Profile::Recovery => schedule.build_recovery(),
-        Profile::Storm | Profile::StormCold => schedule.build_storm(),
+        Profile::Storm | Profile::StormCold | Profile::Shutdown | Profile::Alert => {
+            schedule.build_storm()
+        }
+        Profile::Eviction => schedule.build_eviction(),
         Profile::StormByzantine => schedule.build_byzantine_storm(),
         Profile::OutageStorm => schedule.build_outage_storm(),
         Profile::LeaderCrash => schedule.build_leader_crash(),
@@ -232,18 +266,37 @@ impl Generator {
 
     fn add_reconnections(&mut self, start_s: u64, get_fraction: fn(f64) -> f64) {
         self.add_backlog();
-        let (header, impairments) = (&mut self.trace.header, self.variant.impairments);
-        let count = (REFERENCE_PHONE_COUNT * self.scale).ceil() as usize;
-        header.reference_phones = Some(ReferencePhones { count, impairments });
+        let user_count = self.trace.header.users as usize - self.trace.header.desks.len();
+        let phone_count = self.count_phones(STORM_PHONE_COUNT).min(user_count);
+        self.add_phones(phone_count, PhoneLink::REFERENCE, |rng| {
+            (start_s as f64 + STORM_S as f64 * get_fraction(rng.random()), false)
+        });
+    }
+
+    fn count_phones(&self, full_count: f64) -> usize {
+        let factor = f64::from(self.variant.phone_percent.unwrap_or(100)) / 100.0;
+        (full_count * self.scale * factor).round() as usize
+    }
+
+    /// Adds one fetch of the backlog for each phone. `draw_fetch` returns its time in seconds, and
+    /// whether it runs in the background.
+    fn add_phones(
+        &mut self,
+        phone_count: usize,
+        link: PhoneLink,
+        draw_fetch: impl Fn(&mut StdRng) -> (f64, bool),
+    ) {
+        let (header, link) = (&mut self.trace.header, self.variant.link.apply_to(link));
+        let default_count = (REFERENCE_PHONE_COUNT * self.scale).ceil() as usize;
+        let count = self.variant.reference_phones.unwrap_or(default_count);
+        header.reference_phones = Some(ReferencePhones { count, link });
         // The desks are the first users, and have no phones.
         let (desk_count, offline_s) = (header.desks.len(), header.history_s);
         let user_count = header.users as usize - desk_count;
-        let factor = f64::from(self.variant.phone_percent.unwrap_or(100)) / 100.0;
-        let phone_count = (STORM_PHONE_COUNT * self.scale * factor).round() as usize;
         for user in rand::seq::index::sample(&mut self.rng, user_count, phone_count) {
             let address = format_user_address((desk_count + user) as u64);
-            let at_s = start_s as f64 + STORM_S as f64 * get_fraction(self.rng.random());
-            let operation = Operation::Fetch { address, offline_s };
+            let (at_s, is_background) = draw_fetch(&mut self.rng);
+            let operation = Operation::Fetch { address, offline_s, is_background };
             self.trace.events.push(Event { at_ms: (at_s * 1e3) as u64, operation });
         }
     }
@@ -251,7 +304,10 @@ impl Generator {
     fn add_peak(&mut self, duration_s: u64) {
         for _ in 0..self.count_arrivals(0..duration_s, FETCH_RATE) {
             let address = format_user_address(self.rng.random_range(0..self.trace.header.users));
-            self.push(0..duration_s, Operation::Fetch { address, offline_s: PEAK_S });
+            self.push(
+                0..duration_s,
+                Operation::Fetch { address, offline_s: PEAK_S, is_background: false },
+            );
         }
         self.add_sends(0..duration_s, SEND_RATE);
         self.add_registrations(0..duration_s, REGISTRATION_RATE);

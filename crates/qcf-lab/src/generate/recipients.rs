@@ -1,5 +1,7 @@
 //! The distribution of the recipients of sends.
 
+use std::num::NonZero;
+
 use rand::{Rng, RngExt};
 
 /// The fraction of sends that go to reporters.
@@ -16,11 +18,24 @@ pub struct RecipientModel {
 
 impl RecipientModel {
     pub fn new(user_count: u64, reporter_count: u64) -> Self {
-        let cumulative_weights = (1..=reporter_count.clamp(1, user_count))
+        Self::sample_ranks(user_count, reporter_count, None)
+    }
+
+    /// Gives each reporter the weight of `ranks_per_reporter` consecutive ranks. At a send rate that
+    /// is lower by the same factor, she gets the mean of those ranks in the larger network.
+    pub fn sample_ranks(
+        user_count: u64,
+        reporter_count: u64,
+        ranks_per_reporter: Option<NonZero<u16>>,
+    ) -> Self {
+        let step = ranks_per_reporter.map_or(1, NonZero::get);
+        let cumulative_weights = (1..=reporter_count.clamp(1, user_count) * u64::from(step))
             .scan(0.0, |sum, rank| {
                 *sum += 1.0 / rank as f64;
                 Some(*sum)
             })
+            .skip(usize::from(step) - 1)
+            .step_by(step.into())
             .collect();
         Self { user_count, cumulative_weights }
     }

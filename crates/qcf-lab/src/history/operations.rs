@@ -8,7 +8,7 @@ use qcf_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Encoded};
-use crate::phone::ReadRange;
+use crate::phone::{HostLag, ReadRange};
 
 /// What every operation has. Times are microseconds from time 0 on the shard's clock. All
 /// operations on one mailbox run on one shard, so their times compare exactly.
@@ -107,6 +107,9 @@ pub struct FetchEntry {
     #[serde(flatten)]
     pub call: Call,
     pub outcome: FetchOutcome,
+    /// Whether no person waited for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_background: bool,
     /// `None` if the fetch failed.
     pub checkpoint: Option<CheckpointId>,
     /// Present exactly if `outcome` is `fresh`.
@@ -130,6 +133,11 @@ pub struct PhoneEntry {
     pub outcome: FetchOutcome,
     pub ranges: Vec<ReadRange>,
     pub messages: Vec<DecryptedMessage>,
+    /// Of IP packets in both directions, the lost ones included.
+    #[serde(default)]
+    pub link_bytes: u64,
+    #[serde(default)]
+    pub host_lag: HostLag,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use qcf::{progress::Progress, runtime::Interrupt};
 use qcf_protocol::Address;
 use serde::Serialize;
 
-use super::{Impairments, Phone, idle::Deployment};
+use super::{Phone, PhoneLink, idle::Deployment};
 use crate::{generate::recipients::format_user_address, history::FetchOutcome};
 
 const SYNC_COUNT: usize = 48;
@@ -34,7 +34,7 @@ pub struct DayCost {
 
 pub fn measure_sync_day(executable: &Path, server_count: u16) -> Result<DayCost> {
     let (interrupt, progress) = (Interrupt::install()?, Progress::start("Starting"));
-    let phone = Phone::create(Impairments::default())?.without_throttling();
+    let phone = Phone::create(PhoneLink::default())?.without_throttling();
     let deployment = Deployment::start(executable, server_count)?;
     let profile = deployment.register_owner(OWNER)?;
     deployment.run_client(&["send", "tips@news.example", "--note", "Hello"], &profile)?;

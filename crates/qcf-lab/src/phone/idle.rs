@@ -15,7 +15,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 
 use super::{
-    Backbone, Execution, Impairments, Phone, build_client_command, build_qcf_command,
+    Backbone, Execution, Phone, PhoneLink, build_client_command, build_qcf_command,
     describe_failure,
 };
 use crate::{history::FetchOutcome, replay::files::copy_directory};
@@ -50,10 +50,10 @@ pub fn measure_idle_fetches(
     executables: &[Box<Path>],
     record_counts: &[u64],
     (server_count, run_count): (u16, u16),
-    impairments: Impairments,
+    link: PhoneLink,
 ) -> Result<Vec<Series>> {
     let (interrupt, progress) = (Interrupt::install()?, Progress::start("Starting"));
-    let phone = Phone::create(impairments)?;
+    let phone = Phone::create(link)?;
     let (mut deployments, mut cases) = (Vec::new(), Vec::new());
     for executable in executables {
         progress.set_message(&format!("Filling the mailboxes of {}", executable.display()));

@@ -4,14 +4,14 @@ use std::{ops::Range, process::Command};
 
 use anyhow::{Result, bail};
 
-use super::{Execution, Impairments};
+use super::{Execution, PhoneLink};
 
 pub enum Phone {}
 
 pub enum Backbone {}
 
 impl Phone {
-    pub fn create(_: Impairments) -> Result<Self> {
+    pub fn create(_: PhoneLink) -> Result<Self> {
         bail!("a reference phone needs Linux")
     }
 

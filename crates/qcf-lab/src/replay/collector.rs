@@ -13,7 +13,7 @@ use super::{
     exchange::{Exchange, Reference, Topic},
     plan::PRELOAD_MARKER,
     run_blocking,
-    supervisor::DUMP_TIMEOUT,
+    supervisor::get_dump_timeout,
 };
 use crate::history::{Entry, HISTORY_VERSION, MixFaultSpan, Run, ServerEntry};
 
@@ -77,7 +77,8 @@ impl Collector<'_> {
         exchange.publish(Topic::Reference, &reference).await?;
         if reference.is_some() {
             self.announce_phase("Reading the reference server's leaves");
-            self.wait_for_all([Topic::ReferenceLogs], PHASE_TIMEOUT).await?;
+            let timeout = PHASE_TIMEOUT.max(2 * get_dump_timeout(&trace.header));
+            self.wait_for_all([Topic::ReferenceLogs], timeout).await?;
         }
         self.wait_for_shards(Topic::ShardHistory, PHASE_TIMEOUT).await?;
 
@@ -89,7 +90,7 @@ impl Collector<'_> {
             restore_us,
             restore_error: final_height.as_ref().err().map(|error| format!("{error:#}")),
             final_height: final_height.unwrap_or(0),
-            added_round_trip_ms: host.options.delays.added_round_trip_ms,
+            added_round_trip_ms: host.get_added_round_trip_ms(self.job),
             relay_delay_ms: host.options.delays.relay_delay_ms,
             mix_faults_ms: trace
                 .list_mix_faults()
@@ -112,7 +113,7 @@ impl Collector<'_> {
         self.wait_for_all((0..header.nodes).map(Topic::Active), STARTUP_TIMEOUT).await?;
         self.wait_for_quorum().await?;
         let marker = host.cluster.get_layout().get_root().join(PRELOAD_MARKER);
-        let record_count = if marker.try_exists()? { 0 } else { header.count_backlog_records() };
+        let record_count = if marker.try_exists()? { 0 } else { header.count_initial_records() };
         // Another slot length applies only beyond the offers, so the preload runs meanwhile.
         if self.core.get_network().get_config().parameters.get_slot_settings()
             != self.job.trace.header.get_slot_settings()
@@ -206,7 +207,7 @@ impl Collector<'_> {
     }
 
     async fn collect_server_entries(&self) -> Result<Vec<ServerEntry>> {
-        let deadline = Instant::now() + DUMP_TIMEOUT + UPLOAD_TIMEOUT;
+        let deadline = Instant::now() + get_dump_timeout(&self.job.trace.header) + UPLOAD_TIMEOUT;
         let collect_entry = |server| async move {
             let entry = timeout_at(deadline, self.exchange.wait_for(Topic::ServerState(server)));
             let entry = entry.await.ok().transpose()?;

@@ -23,11 +23,7 @@ const ARGUMENTS: &[&str] = &["qcf", "mix"];
 pub(super) async fn run_mix(host: Arc<Host>, exchange: Exchange, index: usize) -> Result<()> {
     host.wait_for_network(&exchange).await?;
     let process = &host.cluster.get_layout().get_mix(index);
-    set_config_value(
-        process,
-        "round_trip_ms",
-        host.plan.estimate_round_trip_ms(&host.options.delays),
-    )?;
+    set_config_value(process, "round_trip_ms", host.estimate_round_trip_ms())?;
     host.start_process(process, ARGUMENTS).await?;
     for (job, exchange) in host.list_pending_jobs(&exchange).await? {
         let run_faults = async {

@@ -246,7 +246,7 @@ impl Host {
 
     /// Fails if the backlog that would be preloaded cannot be in the logs before block 1.
     fn check_direct_backlog(&self) -> Result<()> {
-        let has_backlog = |job: &Job| job.trace.header.count_backlog_records() > 0;
+        let has_backlog = |job: &Job| job.trace.header.count_initial_records() > 0;
         let is_possible = !self.cluster.get_layout().get_network_file().try_exists()?
             && !self.has_short_periods()
             && self.jobs.iter().position(has_backlog).is_none_or(|index| index == 0);
@@ -255,6 +255,18 @@ impl Host {
             "--direct-backlog needs a new cluster with the default period, and the backlog in its first trace"
         );
         Ok(())
+    }
+
+    /// Returns the longest round trip that the lab adds during `job`.
+    fn get_added_round_trip_ms(&self, job: &Job) -> u64 {
+        let longest_ms = job.trace.header.regions.get_longest_round_trip_ms();
+        longest_ms.unwrap_or(self.options.delays.added_round_trip_ms)
+    }
+
+    /// Returns the round trip from which the timeouts of all jobs derive.
+    fn estimate_round_trip_ms(&self) -> u64 {
+        let longest_ms = self.jobs.iter().map(|job| self.get_added_round_trip_ms(job)).max();
+        self.plan.estimate_round_trip_ms(longest_ms.unwrap_or(0))
     }
 
     fn has_short_periods(&self) -> bool {

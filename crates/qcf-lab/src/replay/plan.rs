@@ -115,11 +115,11 @@ impl Plan {
     }
 
     /// Returns the round trip from which servers and clients derive their timeouts.
-    pub fn estimate_round_trip_ms(&self, delays: &Delays) -> u64 {
+    pub fn estimate_round_trip_ms(&self, added_round_trip_ms: u64) -> u64 {
         let servers = &self.hosts.servers;
         let local_count = servers.iter().filter(|host| **host == servers[0]).count();
         let scheduling_ms = estimate_round_trip_ms(local_count) - DEFAULT_ROUND_TRIP_MS;
-        delays.added_round_trip_ms.max(DEFAULT_ROUND_TRIP_MS) + scheduling_ms
+        added_round_trip_ms.max(DEFAULT_ROUND_TRIP_MS) + scheduling_ms
     }
 
     pub fn get_exchange_endpoint(&self) -> Endpoint {

@@ -31,8 +31,7 @@ impl Host {
     }
 
     fn get_timing(&self) -> Timing {
-        let round_trip =
-            Duration::from_millis(self.plan.estimate_round_trip_ms(&self.options.delays));
+        let round_trip = Duration::from_millis(self.estimate_round_trip_ms());
         Timing { round_trip, ..Timing::default() }
     }
 }

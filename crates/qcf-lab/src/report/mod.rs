@@ -1,12 +1,15 @@
 //! The report of a replay, computed from its history alone.
 
 mod blocks;
+mod eviction;
 pub(crate) mod latency;
 mod outages;
+mod phones;
 mod ramp;
 mod resources;
 mod text;
 mod views;
+mod warnings;
 
 use std::{collections::BTreeMap, path::Path};
 
@@ -16,11 +19,14 @@ use serde::Serialize;
 
 use self::{
     blocks::BlockGaps,
+    eviction::{Eviction, summarize_eviction},
     latency::{Span, Summary, find_longest_gap_us, summarize_spans, summarize_windows},
     outages::{InService, Outage, summarize_outages},
+    phones::{PhoneDownloads, summarize_downloads},
     ramp::{RampResult, summarize_ramp},
     resources::{Resources, Restart, get_timeout_factor, measure_restart, summarize_samples},
     views::{View, list_initial_exclusions, list_views},
+    warnings::list_warnings,
 };
 use crate::{
     check::{Timeline, Verdict, Verdicts, check_entries, list_first_commits_us},
@@ -41,18 +47,25 @@ const MAX_ERROR_TEXT_COUNT: usize = 16;
 pub struct Report {
     pub violations: usize,
     pub violation_examples: Vec<String>,
+    /// Each way in which the lab itself may have limited the results.
+    pub warnings: Vec<String>,
     pub users_per_mailbox: u64,
     pub longest_write_gap_ms: i64,
     pub longest_write_gap_start_ms: i64,
     pub blocks: BlockGaps,
     pub outages: Vec<Outage>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub eviction: Option<Eviction>,
     pub in_service: InService,
     #[serde(flatten)]
     pub latency: ByOperation<Summary>,
     /// The records after a fetch's cursor.
     pub fetch_records: Percentiles,
-    /// The records that a reference phone read.
-    pub phone_records: Percentiles,
+    /// The simulated fetches for which a person waited, and the others.
+    pub foreground_fetch: Summary,
+    pub background_fetch: Summary,
+    #[serde(flatten)]
+    pub downloads: PhoneDownloads,
     pub fetch_bytes: Percentiles,
     /// The bytes that a fetch received beyond 1.1 times its new records.
     pub fetch_excess_bytes: Percentiles,
@@ -145,7 +158,9 @@ struct Accumulator {
     send_calls: Vec<i64>,
     fetch_calls: Vec<i64>,
     fetch_records: Vec<i64>,
-    phone_records: Vec<i64>,
+    phones: Vec<PhoneEntry>,
+    foreground_fetches: Vec<Span>,
+    background_fetches: Vec<Span>,
     fetch_bytes: Vec<i64>,
     fetch_excess_bytes: Vec<i64>,
     outcomes: Outcomes,
@@ -238,6 +253,10 @@ impl Accumulator {
     fn add_fetch(&mut self, fetch: &FetchEntry) {
         let span = self.add_call(&fetch.call, fetch.outcome != FetchOutcome::Failed);
         self.spans.fetch.push(span);
+        match fetch.is_background {
+            true => self.background_fetches.push(span),
+            false => self.foreground_fetches.push(span),
+        }
         self.fetch_calls.push(fetch.call.request_count as i64);
         self.outcomes.stale_fetches += usize::from(fetch.outcome == FetchOutcome::Stale);
         if let Some(inbox) = &fetch.inbox {
@@ -258,10 +277,7 @@ impl Accumulator {
         self.spans.phone.push(span);
         self.outcomes.stale_fetches += usize::from(phone.outcome == FetchOutcome::Stale);
         self.outcomes.decrypted_messages += phone.messages.len();
-        if span.is_success {
-            let counts = phone.ranges.iter().map(|range| range.end.saturating_sub(range.start));
-            self.phone_records.push(counts.sum::<u64>() as i64);
-        }
+        self.phones.push(phone.clone());
     }
 
     fn finish(mut self, run: Run, verdicts: Verdicts) -> Result<Report> {
@@ -281,7 +297,13 @@ impl Accumulator {
         let commits = self.commits.iter().map(|commit| (commit.height, commit.unix_ms));
         let commits_us = list_first_commits_us(commits.collect(), run.start_unix_ms);
         let load_end_us = self.start_delays.iter().map(|span| span.start_us).max().unwrap_or(0);
+        let (generator, restarts) =
+            (self.summarize_generator(run.restore_us), self.list_restarts());
+        let has_requested_phones =
+            run.trace.reference_phones.is_some_and(|phones| phones.count > 0);
         Ok(Report {
+            warnings: list_warnings(&generator, &self.phones, has_requested_phones),
+            eviction: summarize_eviction(&outages, &self.faults, &restarts),
             blocks: BlockGaps::new(&commits_us, timeline.list_outages(), 0..load_end_us),
             violations: verdicts.violations,
             violation_examples: verdicts.list_examples(),
@@ -297,10 +319,10 @@ impl Accumulator {
                 &self.commits,
                 &self.faults,
             ),
-            restarts: self.list_restarts(),
+            restarts,
             latency: self.spans.map(|spans| summarize_spans(spans)),
             series: self.spans.map(|spans| summarize_windows(spans, 1)),
-            generator: self.summarize_generator(run.restore_us),
+            generator,
             ramp: run
                 .trace
                 .ramp
@@ -309,7 +331,9 @@ impl Accumulator {
             relays: self.summarize_processes(ProcessKind::Relay),
             mixes: self.summarize_processes(ProcessKind::Mix),
             fetch_records: compute_percentiles(self.fetch_records),
-            phone_records: compute_percentiles(self.phone_records),
+            foreground_fetch: summarize_spans(&self.foreground_fetches),
+            background_fetch: summarize_spans(&self.background_fetches),
+            downloads: summarize_downloads(&run, &self.phones),
             fetch_bytes: compute_percentiles(self.fetch_bytes),
             fetch_excess_bytes: compute_percentiles(self.fetch_excess_bytes),
             send_calls: compute_percentiles(self.send_calls),

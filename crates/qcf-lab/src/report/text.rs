@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Report, blocks::BlockGaps, latency::Summary, outages::InService};
+use super::{Percentiles, Report, blocks::BlockGaps, latency::Summary, outages::InService};
 
 impl Report {
     /// Returns the headline figures on one line. Latencies are p50/p99 in milliseconds.
@@ -45,6 +45,29 @@ impl Report {
                 .iter()
                 .map(|ms| format!("first block since an outage ended: after {ms} ms")),
         );
+        if self.latency.phone.count > 0 {
+            let downloads = &self.downloads;
+            let [records, link, floor] = [
+                &downloads.phone_record_bytes,
+                &downloads.phone_link_bytes,
+                &downloads.phone_floor_ms,
+            ]
+            .map(|Percentiles { p50, p99 }| format!("{p50}/{p99}"));
+            results.push(format!(
+                "reference phones: {records} bytes of records, {link} on the link, floor {floor} ms"
+            ));
+        }
+        if self.background_fetch.count > 0 {
+            let [p50, p99] =
+                [self.foreground_fetch.p50_ms, self.foreground_fetch.p99_ms].map(format_ms);
+            results.push(format!("simulated fetches for which a person waits: {p50}/{p99}"));
+        }
+        if let Some(eviction) = &self.eviction {
+            let [write, voting] = [eviction.first_write_ms, eviction.all_voting_ms]
+                .map(|time_ms| time_ms.map_or("never".into(), |ms| format!("after {ms} ms")));
+            results
+                .push(format!("since the quorum's return: first write {write}, all vote {voting}"));
+        }
         if let Some(ramp) = &self.ramp {
             let rate = ramp.sustained_sends_per_s;
             let recovery = ramp.recovery_s.map_or("none".into(), |seconds| format!("{seconds} s"));
@@ -82,6 +105,7 @@ impl Report {
             let bytes: u64 = self.servers.iter().map(|server| server.disk_read_bytes).sum();
             results.push(format!("read from the servers' disks: {} MB", bytes / 1_000_000));
         }
+        results.extend(self.warnings.iter().map(|warning| format!("warning: {warning}")));
         results
     }
 }

@@ -32,8 +32,11 @@ pub struct Settings {
     pub byzantine_servers: BTreeSet<usize>,
     /// The servers whose messages are dropped.
     pub unreachable: BTreeSet<usize>,
-    /// Added to every message to another server.
+    /// Half the round trip that is added to every request from a relay.
     pub link_delay_us: u64,
+    /// Added to every message to the server of each index. Any other peer gets `link_delay_us`.
+    #[serde(default)]
+    pub peer_delays_us: Vec<u64>,
     /// Whether the server keeps the groups that exits submit to it.
     #[serde(default)]
     pub records_groups: bool,

@@ -1,9 +1,10 @@
-//! A server's simulated links to its peers: a constant delay, and isolation.
+//! A server's simulated links to its peers: a constant delay for each, and isolation.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
-        mpsc::{Receiver, SyncSender, sync_channel},
+        mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel},
     },
     time::{Duration, Instant},
 };
@@ -46,22 +47,22 @@ impl SimulatedLinks {
 impl PeerSender for SimulatedLinks {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
         let settings = self.control.get_settings();
-        let mut recipients = recipients.to_vec();
-        for key in settings
-            .unreachable
-            .iter()
-            .filter_map(|index| self.peer_keys.read().get(*index).copied())
-        {
-            recipients.retain(|recipient| *recipient != key);
+        let mut recipients_by_delay_us = BTreeMap::<u64, Vec<PeerKey>>::new();
+        for recipient in recipients {
+            let index = self.peer_keys.read().iter().position(|key| key == recipient);
+            if !index.is_some_and(|index| settings.unreachable.contains(&index)) {
+                let delay_us = index.and_then(|index| settings.peer_delays_us.get(index));
+                let delay_us = *delay_us.unwrap_or(&settings.link_delay_us);
+                recipients_by_delay_us.entry(delay_us).or_default().push(*recipient);
+            }
         }
-        if recipients.is_empty() {
-            return;
+        for (delay_us, recipients) in recipients_by_delay_us {
+            let (due, bytes) = (Instant::now() + Duration::from_micros(delay_us), bytes.clone());
+            match delay_us {
+                0 => self.inner.send(channel, &recipients, bytes),
+                _ => drop(self.queue.try_send(DelayedMessage { due, channel, recipients, bytes })),
+            }
         }
-        if settings.link_delay_us == 0 {
-            return self.inner.send(channel, &recipients, bytes);
-        }
-        let due = Instant::now() + Duration::from_micros(settings.link_delay_us);
-        drop(self.queue.try_send(DelayedMessage { due, channel, recipients, bytes }));
     }
 
     fn track_roster(&self, roster: &Roster) {
@@ -87,10 +88,23 @@ impl PeerSender for SimulatedLinks {
     }
 }
 
-/// The delay is the same for every message, so the queue is in order of due time.
+/// Sends each message when it is due, so a distant peer's message does not delay a near one's.
 fn deliver_messages(messages: Receiver<DelayedMessage>, peer_sender: &dyn PeerSender) {
-    for DelayedMessage { due, channel, recipients, bytes } in messages {
-        std::thread::sleep(due.saturating_duration_since(Instant::now()));
-        peer_sender.send(channel, &recipients, bytes);
+    let mut pending = BTreeMap::<(Instant, u64), DelayedMessage>::new();
+    for sequence_number in 0.. {
+        while let Some(entry) =
+            pending.first_entry().filter(|entry| entry.key().0 <= Instant::now())
+        {
+            let DelayedMessage { channel, recipients, bytes, .. } = entry.remove();
+            peer_sender.send(channel, &recipients, bytes);
+        }
+        let timeout = pending.keys().next().map_or(Duration::MAX, |(due, _)| *due - Instant::now());
+        match messages.recv_timeout(timeout) {
+            Ok(message) if pending.len() < MAX_DELAYED_COUNT => {
+                pending.insert((message.due, sequence_number), message);
+            }
+            Ok(_) | Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
     }
 }

@@ -4,6 +4,7 @@ mod audit;
 mod byzantine;
 mod check;
 mod flood;
+mod harder_target;
 mod harness;
 mod hostile;
 mod hosts;

@@ -141,6 +141,7 @@ impl History {
         self.fetches.push(FetchEntry {
             outcome: FetchOutcome::Fresh,
             checkpoint: Some(checkpoint),
+            is_background: false,
             attested_nonce: None,
             nonce: Some(Encoded((nonce, nonce_proof))),
             ranges: vec![FetchedRange { log, head, cursor: 0, start: 0, end, records_digest }],

@@ -8,7 +8,14 @@ fn add_phone(history: &mut History, edit: fn(&mut PhoneEntry)) {
     history.add_fetch();
     let FetchEntry { call, outcome, inbox, .. } = history.fetches.pop().unwrap();
     let ranges = vec![ReadRange { log: history.get_log(), start: 0, end: 4 }];
-    let mut phone = PhoneEntry { call, outcome, ranges, messages: inbox.unwrap().messages };
+    let mut phone = PhoneEntry {
+        call,
+        outcome,
+        ranges,
+        messages: inbox.unwrap().messages,
+        link_bytes: 0,
+        host_lag: Default::default(),
+    };
     edit(&mut phone);
     history.others.push(Entry::Phone(phone));
 }

@@ -2,6 +2,8 @@
 //! few milliseconds.
 
 use std::{
+    collections::HashMap,
+    ffi::OsString,
     fs::File,
     hint::black_box,
     io::{Read, Seek},
@@ -25,12 +27,13 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-use crate::phone::Execution;
+use crate::phone::{Execution, HostLag};
 
 const CORE_COUNT: usize = 4;
 /// One trial decryption on one core.
 const RECORD_DURATION: Duration = Duration::from_millis(2);
 const RUN_SLICE: Duration = Duration::from_millis(1);
+const CPU_WAIT_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const CALIBRATION_RECORD_COUNT: usize = 11;
 /// The weight of a new measurement. The speed of a virtual machine follows the load on its host.
 const CALIBRATION_GAIN: f64 = 0.1;
@@ -74,9 +77,10 @@ pub fn run_process(mut command: Command, is_throttled: bool) -> Result<Execution
     let mut child = command
         .spawn()
         .with_context(|| format!("cannot run {}", command.get_program().display()))?;
+    let mut waits_ns = HashMap::new();
     let result = sched_setaffinity(CALLING_THREAD, &previous_affinity)
         .map_err(Into::into)
-        .and_then(|()| throttle_process(&child, start, slowdown));
+        .and_then(|()| throttle_process(&child, start, slowdown, &mut waits_ns));
     let end = Instant::now();
     calibrate();
     child.kill()?;
@@ -87,15 +91,27 @@ pub fn run_process(mut command: Command, is_throttled: bool) -> Result<Execution
     result?;
     let output = Output { status, stdout: read_file(stdout)?, stderr: read_file(stderr)? };
     let cpu_time = Duration::from(cpu_time?).mul_f64(*SLOWDOWN.lock());
-    Ok(Execution { start, end, output, cpu_time, link_bytes: 0 })
+    let cpu_wait_us = waits_ns.into_values().max().unwrap_or(0) / 1000;
+    let host_lag = HostLag { cpu_wait_us, is_cpu_slower: slowdown < 1.0, ..HostLag::default() };
+    Ok(Execution { start, end, output, cpu_time, link_bytes: 0, host_lag })
 }
 
 /// Returns when `child` has exited, or at the timeout. Each stop is in proportion to the time that
 /// the process has really run, so late timers do not change its speed.
-fn throttle_process(child: &Child, start: Instant, slowdown: f64) -> Result<()> {
+fn throttle_process(
+    child: &Child,
+    start: Instant,
+    slowdown: f64,
+    waits_ns: &mut HashMap<OsString, u64>,
+) -> Result<()> {
     let descriptor = pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
     let (mut slice_start, mut run_duration) = (start, Duration::ZERO);
+    let mut sample_time = start;
     while start.elapsed() < PROCESS_TIMEOUT {
+        if sample_time.elapsed() >= CPU_WAIT_SAMPLE_INTERVAL {
+            waits_ns.extend(read_cpu_waits_ns(child.id()));
+            sample_time = Instant::now();
+        }
         let mut descriptors = [PollFd::new(descriptor.as_fd(), PollFlags::POLLIN)];
         match ppoll(&mut descriptors, Some(RUN_SLICE.into()), None) {
             Ok(0) | Err(Errno::EINTR) => {}
@@ -111,6 +127,15 @@ fn throttle_process(child: &Child, start: Instant, slowdown: f64) -> Result<()> 
         pidfd_send_signal(&descriptor, Signal::CONT)?;
     }
     Ok(())
+}
+
+/// Returns the id of each running thread of `pid`, and its total time in a run queue.
+fn read_cpu_waits_ns(pid: u32) -> impl Iterator<Item = (OsString, u64)> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(|thread| {
+        let text = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        Some((thread.file_name(), text.split(' ').nth(1)?.parse().ok()?))
+    })
 }
 
 fn read_file(mut file: File) -> std::io::Result<Vec<u8>> {

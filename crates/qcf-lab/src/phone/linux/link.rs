@@ -14,6 +14,8 @@ use nix::{
 };
 use tun_rs::SyncDevice;
 
+use crate::phone::PhoneLink;
+
 pub const MTU: usize = 1500;
 /// A packet that would wait longer for its transmission is dropped.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
@@ -26,6 +28,16 @@ pub struct LinkSettings {
     /// Counts the IP and TCP headers.
     pub bits_per_s: f64,
     pub loss_probability: f64,
+}
+
+/// What a link has carried in all directions.
+#[derive(Default)]
+pub struct Traffic {
+    /// Includes the packets that the link dropped.
+    pub sent_bytes: u64,
+    delivered_count: u64,
+    /// The sum of the times from when a packet was due until it was delivered.
+    total_delay: Duration,
 }
 
 /// One end of a link. No method blocks.
@@ -46,23 +58,25 @@ struct Shaper {
 }
 
 /// Passes the packets of each of `endpoints` to the next, and those of the last to the first, until
-/// the sender of `stop` is dropped. Returns the bytes that the endpoints have sent.
+/// the sender of `stop` is dropped.
 pub fn forward_packets(
     endpoints: &mut [&mut dyn Endpoint],
     settings: LinkSettings,
     stop: mpsc::Receiver<()>,
-) -> io::Result<u64> {
-    let mut byte_count = 0;
+) -> io::Result<Traffic> {
+    let mut traffic = Traffic::default();
     super::cpu::raise_priority();
     let mut shapers =
         Vec::from_iter(endpoints.iter().map(|_| Shaper::new(settings, Instant::now())));
     while stop.try_recv() == Err(TryRecvError::Empty) {
         for (index, shaper) in shapers.iter_mut().enumerate() {
             for packet in endpoints[index].read_packets()? {
-                byte_count += packet.len() as u64;
+                traffic.sent_bytes += packet.len() as u64;
                 shaper.push_packet(packet, Instant::now());
             }
-            while let Some(packet) = shaper.pop_packet(Instant::now()) {
+            while let Some((arrival, packet)) = shaper.pop_packet(Instant::now()) {
+                traffic.delivered_count += 1;
+                traffic.total_delay += arrival.elapsed();
                 endpoints[(index + 1) % endpoints.len()].write_packet(&packet)?;
             }
         }
@@ -78,7 +92,7 @@ pub fn forward_packets(
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(byte_count)
+    Ok(traffic)
 }
 
 /// Returns `None` if the read would block.
@@ -108,6 +122,22 @@ impl Endpoint for &SyncDevice {
     }
 }
 
+impl From<PhoneLink> for LinkSettings {
+    fn from(link: PhoneLink) -> Self {
+        Self {
+            one_way_delay: Duration::from_millis(link.rtt_ms) / 2,
+            bits_per_s: link.mbit_s * 1e6,
+            loss_probability: link.loss_percent / 100.0,
+        }
+    }
+}
+
+impl Traffic {
+    pub fn get_mean_delay_us(&self) -> u64 {
+        self.total_delay.as_micros() as u64 / self.delivered_count.max(1)
+    }
+}
+
 impl Shaper {
     fn new(settings: LinkSettings, now: Instant) -> Self {
         Self { settings, transmission_end: now, packets: VecDeque::new() }
@@ -126,8 +156,8 @@ impl Shaper {
         }
     }
 
-    fn pop_packet(&mut self, now: Instant) -> Option<Vec<u8>> {
-        self.packets.pop_front_if(|(arrival, _)| *arrival <= now).map(|(_, packet)| packet)
+    fn pop_packet(&mut self, now: Instant) -> Option<(Instant, Vec<u8>)> {
+        self.packets.pop_front_if(|(arrival, _)| *arrival <= now)
     }
 }
 

@@ -28,12 +28,14 @@ impl Shard {
         self: Arc<Self>,
         task: Task,
         since_us: i64,
+        is_background: bool,
         credential: Option<PendingCredential>,
     ) {
         let _permit = self.fetch_permits.acquire().await;
         let mut entry = FetchEntry {
             call: self.start_call(&task),
             outcome: FetchOutcome::Failed,
+            is_background,
             checkpoint: None,
             nonce: None,
             attested_nonce: None,
@@ -53,7 +55,9 @@ impl Shard {
         });
 
         let operation = self.fetch_core.start_operation();
-        operation.set_interactive();
+        if !is_background {
+            operation.set_interactive();
+        }
         let mut deliveries = Deliveries::new();
         let has_decryption = decryption.is_some();
         let receive_page = |event| {

@@ -37,7 +37,7 @@ use self::{
     positions::Positions,
     preload::Preloader,
     ramp::RampGovernor,
-    workload::{BacklogRecord, Task, TaskKind, Workload},
+    workload::{Task, TaskKind, Workload},
 };
 use super::{
     Host, Job,
@@ -110,10 +110,10 @@ async fn run_job(
     let credentials = preloader.register_phones(&workload.sampled_phones).await?;
     let phone_credentials = preloader.register_phones(&workload.reference_phones).await?;
     let needs_preload: bool = exchange.wait_for(Topic::Open).await?;
-    let is_unsaved = |record: &&BacklogRecord| {
-        needs_preload && (record.recipient.is_some() || !host.options.is_backlog_direct)
+    let backlog = &match needs_preload {
+        true => workload.list_preloaded_records(host.options.is_backlog_direct),
+        false => Vec::new(),
     };
-    let backlog = &Vec::from_iter(workload.backlog.iter().filter(is_unsaved).cloned());
     let preload_start = Instant::now();
     preloader.save_backlog(backlog).await?;
     let preload_ms = preload_start.elapsed().as_millis() as u64;
@@ -126,13 +126,14 @@ async fn run_job(
         &workload.backlog,
         preloader.get_period(),
         has_older_records,
-    );
+    )
+    .with_cover(workload.cover);
     // Each epoch that the phones do not know costs a round trip, and the warm-up is short.
     let current_network = preloader.get_network();
     drop(preloader);
-    let impairments = header.reference_phones.unwrap_or_default().impairments;
+    let link = header.reference_phones.unwrap_or_default().link;
     let reference_phones = tokio::task::block_in_place(|| {
-        prepare_phones(host, &current_network, &phone_credentials, impairments)
+        prepare_phones(host, &current_network, &phone_credentials, link)
     })?;
     exchange.publish(Topic::Ready(index), &()).await?;
 
@@ -220,14 +221,19 @@ impl Shard {
                         running.spawn(self.clone().run_send(task.clone(), body_size));
                     }
                 }
-                TaskKind::Fetch { .. }
+                TaskKind::Fetch { is_background: false, .. }
                     if let Some(phone) = reference_phones.remove(&task.address) =>
                 {
                     running_phones.spawn(self.clone().run_phone(task, phone));
                 }
-                TaskKind::Fetch { since_us } => {
+                TaskKind::Fetch { since_us, is_background } => {
                     let credential = phones.get(&task.address).cloned();
-                    running.spawn(self.clone().run_fetch(task, since_us, credential));
+                    running.spawn(self.clone().run_fetch(
+                        task,
+                        since_us,
+                        is_background,
+                        credential,
+                    ));
                 }
                 TaskKind::Register => {
                     let (address, previous) = (task.address.clone(), phones.remove(&task.address));

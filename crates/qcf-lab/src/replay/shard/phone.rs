@@ -9,7 +9,7 @@ use qcf_protocol::{Address, Network};
 use super::{Shard, workload::Task};
 use crate::{
     history::{DecryptedMessage, Entry, FetchOutcome, PhoneEntry, digest_note},
-    phone::{Impairments, MessageOutput, Phone, build_client_command},
+    phone::{MessageOutput, Phone, PhoneLink, build_client_command},
     replay::{Host, run_blocking},
 };
 
@@ -27,7 +27,7 @@ pub fn prepare_phones(
     host: &Host,
     network: &Network,
     credentials: &[Credential],
-    impairments: Impairments,
+    link: PhoneLink,
 ) -> Result<HashMap<Address, ReferencePhone>> {
     let directory = tempfile::tempdir_in(&host.work_directory)?.keep();
     let network_file = directory.join("network.toml");
@@ -37,7 +37,7 @@ pub fn prepare_phones(
     let mut phones = HashMap::new();
     // A profile's keys would expire within the trace.
     for credential in credentials.iter().filter(|_| !host.has_short_periods()) {
-        let phone = match Phone::create(impairments) {
+        let phone = match Phone::create(link) {
             Err(error) if phones.is_empty() => {
                 tracing::warn!("Every phone is simulated: {error:#}");
                 break;
@@ -74,8 +74,16 @@ impl Shard {
         phone: ReferencePhone,
     ) -> Result<()> {
         let (call, outcome) = (self.start_call(&task), FetchOutcome::Failed);
-        let mut entry = PhoneEntry { call, outcome, ranges: Vec::new(), messages: Vec::new() };
         let execution = run_blocking(move || phone.phone.run_command(phone.fetch_command)).await?;
+        let (link_bytes, host_lag) = (execution.link_bytes, execution.host_lag);
+        let mut entry = PhoneEntry {
+            call,
+            outcome,
+            ranges: Vec::new(),
+            messages: Vec::new(),
+            link_bytes,
+            host_lag,
+        };
         entry.call.start_us = self.clock.convert_instant(execution.start);
         entry.call.end_us = self.clock.convert_instant(execution.end);
         match execution.parse_fetch_output() {

@@ -25,6 +25,9 @@ pub struct Workload {
     pub tasks: Vec<Task>,
     /// In order of time.
     pub backlog: Vec<BacklogRecord>,
+    pub cover: BacklogCover,
+    /// The mailboxes of this shard.
+    pub mailboxes: Vec<u32>,
     pub phone_count: usize,
     /// The fraction of the trace's operations that this shard runs.
     pub share: f64,
@@ -44,7 +47,7 @@ pub struct Task {
 #[derive(Clone, Copy)]
 pub enum TaskKind {
     Send { body_size: usize },
-    Fetch { since_us: i64 },
+    Fetch { since_us: i64, is_background: bool },
     Register,
 }
 
@@ -55,6 +58,13 @@ pub struct BacklogRecord {
     pub mailbox: u32,
     /// `None` if no sampled phone could read the record, so that cover can stand in for it.
     pub recipient: Option<Address>,
+}
+
+/// The cover of each mailbox before time 0. Its times are evenly spaced, so none is stored.
+#[derive(Clone, Copy, Default)]
+pub struct BacklogCover {
+    pub count: u64,
+    pub duration_us: i64,
 }
 
 /// Assigns each address a mailbox, a shard, and a rank that orders the phones for sampling.
@@ -85,9 +95,15 @@ impl Workload {
                     (to, TaskKind::Send { body_size: *body_bytes })
                 }
                 Operation::Register { address } => (address, TaskKind::Register),
-                Operation::Fetch { address, offline_s } => {
+                Operation::Fetch { address, offline_s, is_background } => {
                     let offline_us = convert_ms_to_us(offline_s.saturating_mul(1000));
-                    (address, TaskKind::Fetch { since_us: at_us - offline_us })
+                    (
+                        address,
+                        TaskKind::Fetch {
+                            since_us: at_us - offline_us,
+                            is_background: *is_background,
+                        },
+                    )
                 }
                 Operation::Fault(_) | Operation::MixFault(_) => continue,
             };
@@ -107,8 +123,15 @@ impl Workload {
         let phone_count = phones.values().filter(|(task_index, _)| tasks[*task_index].0).count();
         let mut sample = Vec::from_iter(phones);
         sample.sort_unstable_by_key(|(_, (_, rank))| *rank);
-        let reference_count =
-            trace.header.reference_phones.unwrap_or_default().count.min(sample.len());
+        // A reference phone runs `qcf fetch`, for which a person waits.
+        let is_foreground = |task_index: usize| {
+            matches!(tasks[task_index].1.kind, TaskKind::Fetch { is_background: false, .. })
+        };
+        let requested_count = trace.header.reference_phones.unwrap_or_default().count;
+        let references = sample.extract_if(.., |(_, (task_index, _))| is_foreground(*task_index));
+        let references = Vec::from_iter(references.take(requested_count));
+        let reference_count = references.len();
+        sample.splice(..0, references);
         let sample_size = sample.len().div_ceil(SAMPLE_INTERVAL);
         sample.truncate(sample_size.max(reference_count + MIN_SAMPLE_SIZE));
         // Phones that reconnect one after another get different shards.
@@ -131,7 +154,51 @@ impl Workload {
             tasks.into_iter().filter_map(|(is_local, task)| is_local.then_some(task)),
         );
         let share = tasks.len() as f64 / trace.events.len().max(1) as f64;
-        Ok(Self { tasks, backlog, phone_count, share, sampled_phones, reference_phones })
+        let cover = BacklogCover {
+            count: trace.header.count_mailbox_cover(),
+            duration_us: convert_ms_to_us(trace.header.history_s.saturating_mul(1000)),
+        };
+        let mailbox_count = network.get_config().parameters.get_layout(0).get_mailbox_count();
+        let mailboxes = (0..mailbox_count).filter(|mailbox| placement.is_local(*mailbox)).collect();
+        Ok(Self {
+            tasks,
+            backlog,
+            cover,
+            mailboxes,
+            phone_count,
+            share,
+            sampled_phones,
+            reference_phones,
+        })
+    }
+
+    /// Returns the records of the backlog that use the write path, in order of time.
+    pub fn list_preloaded_records(&self, is_backlog_direct: bool) -> Vec<BacklogRecord> {
+        let mut records = self.backlog.clone();
+        if is_backlog_direct {
+            records.retain(|record| record.recipient.is_some());
+            return records;
+        }
+        for at_us in self.cover.list_times_us() {
+            let create_record = |&mailbox| BacklogRecord { at_us, mailbox, recipient: None };
+            records.extend(self.mailboxes.iter().map(create_record));
+        }
+        records.sort_by_key(|record| record.at_us);
+        records
+    }
+}
+
+impl BacklogCover {
+    pub fn list_times_us(self) -> impl Iterator<Item = i64> {
+        (1..=self.count).rev().map(move |age| {
+            -(i128::from(self.duration_us) * i128::from(age) / i128::from(self.count)) as i64
+        })
+    }
+
+    /// Returns how many of a mailbox's records arrived at `time_us` or later.
+    pub fn count_since(self, time_us: i64) -> u64 {
+        let age_us = time_us.saturating_neg().clamp(0, self.duration_us);
+        (i128::from(self.count) * i128::from(age_us) / i128::from(self.duration_us.max(1))) as u64
     }
 }
 
@@ -160,7 +227,9 @@ fn draw_backlog(
     let header = &trace.header;
     // The trace's own generator started from the same seed.
     let mut rng = StdRng::seed_from_u64(!header.seed);
-    let model = header.reporters.map(|count| RecipientModel::new(header.users, count));
+    let model = header
+        .reporters
+        .map(|count| RecipientModel::sample_ranks(header.users, count, header.ranks_per_reporter));
     let recipients: Vec<&String> = (trace.events.iter())
         .filter_map(|event| match &event.operation {
             Operation::Send { to, .. } => Some(to),

@@ -22,13 +22,17 @@ use super::{
 };
 use crate::{
     history::{Encoded, Entry, HistoryWriter, ProcessKind, ServerEntry, SignedVote, VotesEntry},
+    regions::Regions,
     serve::control::{
         ControlFiles, DumpRequest, DumpResult, Settings, read_json, read_json_lines, write_json,
     },
+    trace::Header,
 };
 
 /// How long a server gets to catch up and dump its logs after the faults have ended.
-pub(super) const DUMP_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_DUMP_TIMEOUT: Duration = Duration::from_secs(120);
+/// The lowest rate for which the lab waits with logs of more than 24 million records.
+const MIN_DUMP_RECORDS_PER_S: u64 = 200_000;
 /// No check needs the logs of a Byzantine server, whose peers may have disconnected it for 30 s.
 const BYZANTINE_DUMP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,14 +51,14 @@ pub(super) async fn run_supervisor(
     exchange: Exchange,
     index: usize,
 ) -> Result<()> {
-    let round_trip_ms = host.plan.estimate_round_trip_ms(&host.options.delays);
+    let round_trip_ms = host.estimate_round_trip_ms();
     host.cluster.edit_server_config(index, |config| config.round_trip_ms = round_trip_ms)?;
     let (process, config) =
         (host.cluster.get_server(index)?, host.cluster.load_server_config(index)?);
     let files = ControlFiles::new(process.get_directory());
     let status_client = StatusClient::new(config.admin_listen)?;
     let supervisor = Supervisor { host, index, process, config, files, status_client };
-    supervisor.write_settings(Settings::default())?;
+    supervisor.write_settings(&Regions::default(), Settings::default())?;
     supervisor.request_initial_logs()?;
     supervisor.start_server().await?;
     supervisor.watch_process(supervisor.publish_network(&exchange)).await?;
@@ -62,6 +66,11 @@ pub(super) async fn run_supervisor(
         supervisor.run_job(job, &exchange).await?;
     }
     Ok(())
+}
+
+pub(super) fn get_dump_timeout(header: &Header) -> Duration {
+    Duration::from_secs(header.count_initial_records() / MIN_DUMP_RECORDS_PER_S)
+        .max(MIN_DUMP_TIMEOUT)
 }
 
 impl Supervisor {
@@ -82,6 +91,7 @@ impl Supervisor {
     }
 
     async fn run_job(&self, job: &Job, exchange: &Exchange) -> Result<()> {
+        self.write_settings(&job.trace.header.regions, Settings::default())?;
         write_json(&self.files.lie_counts, &serde_json::json!({}))?;
         // A dump that timed out left its request.
         let _ = std::fs::remove_file(&self.files.dump_request);
@@ -105,7 +115,8 @@ impl Supervisor {
 
         // A later trace needs every server connected.
         let is_last_job = self.host.jobs.last().is_some_and(|last| std::ptr::eq(last, job));
-        let timeout = if !is_honest && is_last_job { BYZANTINE_DUMP_TIMEOUT } else { DUMP_TIMEOUT };
+        let dump_timeout = get_dump_timeout(&job.trace.header);
+        let timeout = if !is_honest && is_last_job { BYZANTINE_DUMP_TIMEOUT } else { dump_timeout };
         let final_height = exchange.wait_for(Topic::FinalHeight).await?;
         let result = self.dump_logs(final_height, false, timeout).await;
         if result.is_ok() {
@@ -126,7 +137,7 @@ impl Supervisor {
 
         let reference: Option<Reference> = exchange.wait_for(Topic::Reference).await?;
         if let Some(reference) = reference.filter(|reference| reference.server == self.index) {
-            self.dump_logs(reference.height, true, DUMP_TIMEOUT).await?;
+            self.dump_logs(reference.height, true, dump_timeout).await?;
             exchange.upload_file(Topic::ReferenceLogs, &self.files.dump).await?;
             std::fs::remove_file(&self.files.dump)?;
         }
@@ -221,8 +232,14 @@ impl Supervisor {
         self.host.start_process(&self.process, &["serve"]).await
     }
 
-    fn write_settings(&self, settings: Settings) -> Result<()> {
-        let link_delay_us = self.host.options.delays.added_round_trip_ms * 1000 / 2;
-        write_json(&self.files.settings, &Settings { link_delay_us, ..settings })
+    fn write_settings(&self, regions: &Regions, settings: Settings) -> Result<()> {
+        let added_ms = self.host.options.delays.added_round_trip_ms;
+        let get_delay_us =
+            |round_trip_ms: Option<u64>| round_trip_ms.unwrap_or(added_ms) * 1000 / 2;
+        let link_delay_us = get_delay_us(regions.get_relay_round_trip_ms(self.index));
+        let peer_delays_us = (0..self.host.plan.hosts.servers.len())
+            .map(|peer| get_delay_us(regions.get_round_trip_ms(self.index, peer)))
+            .collect();
+        write_json(&self.files.settings, &Settings { link_delay_us, peer_delays_us, ..settings })
     }
 }

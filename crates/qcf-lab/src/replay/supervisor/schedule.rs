@@ -10,6 +10,7 @@ use super::{
 };
 use crate::{
     history::{CrashEntry, Entry, FaultEntry, HistoryWriter},
+    regions::Regions,
     replay::{
         clock::{Clock, convert_ms_to_us},
         exchange::{Exchange, Topic},
@@ -32,6 +33,7 @@ pub struct Schedule<'a> {
     exchange: &'a Exchange,
     clock: Clock,
     writer: &'a HistoryWriter,
+    regions: &'a Regions,
     faults: Vec<(u64, Fault)>,
     cluster: ClusterFaults,
     /// The index of the fault that stopped this server.
@@ -49,7 +51,7 @@ enum Step {
 impl<'a> Schedule<'a> {
     pub fn new(
         supervisor: &'a Supervisor,
-        trace: &Trace,
+        trace: &'a Trace,
         exchange: &'a Exchange,
         clock: Clock,
         writer: &'a HistoryWriter,
@@ -60,6 +62,7 @@ impl<'a> Schedule<'a> {
             exchange,
             clock,
             writer,
+            regions: &trace.header.regions,
             faults,
             cluster,
             last_kill: None,
@@ -92,7 +95,7 @@ impl<'a> Schedule<'a> {
 
     /// Undoes every fault, and returns whether the server never lied.
     pub async fn restore(self) -> Result<bool> {
-        self.supervisor.write_settings(Settings::default())?;
+        self.supervisor.write_settings(self.regions, Settings::default())?;
         self.supervisor.process.resume()?;
         self.supervisor.start_server().await?;
         for index in list_kills_before_rollback(&self.faults, self.supervisor.index) {
@@ -113,12 +116,15 @@ impl<'a> Schedule<'a> {
         if matches!(fault.action, Action::Isolate | Action::Heal | Action::Byzantine) {
             let (mode, unreachable) =
                 (self.get_own_faults().mode, self.cluster.list_unreachable(index));
-            self.supervisor.write_settings(Settings {
-                mode,
-                byzantine_servers: self.cluster.list_byzantine(),
-                unreachable,
-                ..Settings::default()
-            })?;
+            self.supervisor.write_settings(
+                self.regions,
+                Settings {
+                    mode,
+                    byzantine_servers: self.cluster.list_byzantine(),
+                    unreachable,
+                    ..Settings::default()
+                },
+            )?;
         }
         if targets.contains(&index) && self.perform_action(fault_index, &before).await? {
             let is_leader = matches!(fault.nodes, Some(Target::Role(_)));
