@@ -3,7 +3,10 @@
 use qcf_lab::history::Entry;
 use serde_json::json;
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    hosts::{HOST_NAMES, prepare_hosts, run_host},
+};
 
 #[test]
 fn a_fetch_reads_the_cover_of_its_time_offline() {
@@ -25,13 +28,25 @@ fn a_fetch_reads_the_cover_of_its_time_offline() {
 }
 
 #[test]
-fn a_distant_region_commits_half_a_round_trip_later() {
+fn a_distant_region_commits_half_a_round_trip_later_on_one_host_and_on_several() {
     let lab = Lab::create();
-    let header = json!({"nodes": 4, "users": 10, "regions": [[0, 1, 2], [3]],
+    let header = json!({"nodes": 4, "users": 2000, "regions": [[0, 1, 2], [3]],
         "region_rtt_ms": [[20, 600], [600, 20]]});
     lab.write_trace("regions", header, (0..25).map(|user| create_send(user * 200, user)).collect());
-    let replayed = lab.replay("regions", "");
-    expect_no_failure(&replayed, &[("send", 25)]);
+    expect_commit_lag(&lab.replay("regions", ""));
+
+    let _ports = prepare_hosts(&lab);
+    std::thread::scope(|scope| {
+        for name in HOST_NAMES {
+            scope.spawn(|| expect_exit(&run_host(&lab, name, "regions.jsonl"), 0));
+        }
+    });
+    expect_commit_lag(&lab.read_results("regions"));
+}
+
+/// Expects that server 3 commits 290 ms after server 0, and server 1 at the same time.
+fn expect_commit_lag(replayed: &Replayed) {
+    expect_no_failure(replayed, &[("send", 25)]);
     let commits = replayed.list_commits();
     let get_median_lag_ms = |server| {
         let lags_ms =

@@ -13,9 +13,9 @@ use serde_json::json;
 use crate::harness::*;
 
 /// The first is the collector. The last runs only a shard, so it needs no address and exits first.
-const HOST_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "load"];
+pub const HOST_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "load"];
 
-fn prepare_hosts(lab: &Lab) -> PortRange {
+pub fn prepare_hosts(lab: &Lab) -> PortRange {
     let ports = PortRange::reserve(Plan::count_ports(4)).unwrap();
     let both = HOST_NAMES[..2].join(",");
     let prepare = format!(
@@ -27,7 +27,7 @@ fn prepare_hosts(lab: &Lab) -> PortRange {
     ports
 }
 
-fn run_host(lab: &Lab, name: &str, traces: &str) -> Output {
+pub fn run_host(lab: &Lab, name: &str, traces: &str) -> Output {
     lab.run(&format!(
         "host --name {name} --dir host-{name} --prepared prepared --reports . --histories . {traces}"
     ))
