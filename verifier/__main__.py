@@ -1,11 +1,9 @@
 """Verifies a receipt against a network file, and optionally decrypts its record."""
 
 import argparse
-import json
 import sys
 from pathlib import Path
 
-from .encoding import VerificationError
 from .network import Network
 from .receipt import (
     compute_record_id,
@@ -14,6 +12,7 @@ from .receipt import (
     encode_log,
     verify_receipt,
 )
+from .report import print_report
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -57,15 +56,7 @@ def create_report(arguments: argparse.Namespace) -> dict[str, object]:
 
 def main() -> int:
     arguments = parse_arguments()
-    try:
-        print(json.dumps(create_report(arguments)))
-        return 0
-    except KeyError as error:
-        cause = f"the network file lacks the field {error}"
-    except (VerificationError, OSError, OverflowError, TypeError, ValueError) as error:
-        cause = str(error)
-    print(json.dumps({"valid": False, "error": cause}))
-    return 1
+    return print_report(lambda: create_report(arguments), "network file")
 
 
 if __name__ == "__main__":

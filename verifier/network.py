@@ -92,16 +92,20 @@ class Config:
         slots = None
         if reader.read_integer(4) == 0:
             version = reader.read_integer(1)
-            require(version in (2, 3), "the parameters' version is not 1, 2 or 3")
+            require(version in (2, 3, 4), "the parameters' version is not 1 to 4")
             slots = (
                 read_settings(reader),
                 reader.read_list(lambda: read_mix_key(reader)),
             )
-            if version == 3:
+            require(version < 4 or not slots[1], "parameters of version 4 list a mix")
+            if version >= 3:
                 relays = reader.read_list(
                     lambda: (reader.read_string(), reader.read_bytes(32))
                 )
-                require(bool(relays), "parameters of version 3 list no relay")
+                require(
+                    version == 4 or bool(relays),
+                    "parameters of version 3 list no relay",
+                )
         else:
             reader.read_bytes(4 * (len(VERSION_1_FIELDS) - 1))
         reader.read_integer(4)  # challenge_difficulty
@@ -323,10 +327,10 @@ def encode_config(config: Table) -> bytes:
         prefix = encode_integer(0, 4) + encode_integer(parameters["version"], 1)
         prefix += encode_settings(parameters)
         prefix += encode_list(map(encode_mix, parameters["mixes"]))
-        if "relays" in parameters:
+        if parameters["version"] >= 3:
             prefix += encode_list(
                 encode_string(relay["address"]) + bytes.fromhex(relay["key"])
-                for relay in parameters["relays"]
+                for relay in parameters.get("relays", [])
             )
         history = encode_slot_history(config.get("slot_history", {}))
     else:

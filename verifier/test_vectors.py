@@ -96,6 +96,10 @@ class VectorTest(unittest.TestCase):
             }
             self.assertEqual(computed, {name: case[name] for name in computed})
 
+    def test_parameters_of_version_4(self) -> None:
+        for case in load_cases("networks-4"):
+            self.assertEqual(Network(case["file"]).id.hex(), case["network_id"])
+
     def test_records(self) -> None:
         master_public_key = decode_point(NETWORK.configs[0].master_public_key)
         for case in load_cases("records"):

@@ -213,6 +213,25 @@ fn slots_and_passes_match() {
 }
 
 #[test]
+fn network_files_with_server_mixing_match() {
+    let source = Network::parse(&fs::read_to_string(get_path("network.toml")).unwrap()).unwrap();
+    let describe_network = |relays: &[_]| {
+        let mut genesis = source.get_genesis().clone();
+        let settings = qcf_protocol::SlotSettings {
+            slot_s: 20,
+            record_difficulty: 16,
+            pass_limit_per_s: 100,
+            cover_per_mailbox_per_hour: 24,
+        };
+        genesis.config.parameters = genesis.config.parameters.with_server_mixing(settings);
+        genesis.config.parameters.relays = relays.to_vec();
+        let network = Network::new(genesis, source.get_relays().to_vec()).unwrap();
+        json!({ "network_id": network.get_id(), "relay_count": relays.len(), "file": network.to_toml() })
+    };
+    assert_published("networks-4.json", [&[], source.get_relays()].map(describe_network));
+}
+
+#[test]
 fn messages_match() {
     let proof = load_receipt_file().proof.to_log_proof().unwrap();
     let transitions = load_compact_source().list_transitions();

@@ -19,6 +19,11 @@ fn verifier_agrees_with_the_vectors() {
 }
 
 #[test]
+fn verifier_agrees_with_the_mixing_vectors() {
+    run_program(create_python_command("unittest").arg("verifier.test_mixing"));
+}
+
+#[test]
 fn verifier_follows_a_transition_and_decrypts_a_live_record() {
     let (address, note) = ("ada@news.example", "Können wir reden?");
     let cluster = TestCluster::launch(4);

@@ -1,0 +1,1 @@
+"""Audits a batch of mixing, as docs/mixing-proofs.md defines it."""
