@@ -56,7 +56,7 @@ pub async fn run_dkgs<E: Runtime>(environment: Arc<Environment<E>>) -> anyhow::R
         participation
             .take_if(|own: &mut Participation| dkg.is_none_or(|dkg| dkg.number != own.number));
         if let Some((dkg, (own_index, _))) = dkg.zip(tip.membership.as_ref())
-            && environment.replica.get_serving_tip().is_ok()
+            && environment.is_current(&tip)
         {
             let own = match &mut participation {
                 Some(own) => own,

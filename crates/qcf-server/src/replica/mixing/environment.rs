@@ -13,7 +13,7 @@ use super::{
     workers::{Priority, WorkerQueue},
 };
 use crate::replica::{
-    KeySource, ReplicaHandle,
+    KeySource, ReplicaHandle, Tip,
     peers::Peers,
     storage::disk::spawn_blocking_task,
     time::{RoundTrips, to_ms, to_unix_ms},
@@ -34,6 +34,14 @@ pub struct Environment<E: Runtime> {
 }
 
 impl<E: Runtime> Environment<E> {
+    /// Returns whether new work may start from `tip`. A server that is catching up would work on steps
+    /// that have ended, and under a later, smaller roster it would decrypt after too few hops.
+    pub fn is_current(&self, tip: &Tip) -> bool {
+        let config_digest = tip.network.get_config_digest(tip.network.get_config().epoch);
+        self.replica.get_serving_tip().is_ok()
+            && config_digest.is_ok_and(|digest| digest == tip.ledger.config_digest)
+    }
+
     pub fn new(
         context: E,
         replica: ReplicaHandle,

@@ -106,8 +106,7 @@ impl<E: Runtime> Mixer<E> {
             let remove = move || Ok(blobs.remove_files(&obsolete_names)?);
             self.tasks.push(self.environment.run_blocking(remove).boxed());
         }
-        // A server that is catching up would work on steps that have ended.
-        if self.environment.replica.get_serving_tip().is_ok() {
+        if self.environment.is_current(&tip) {
             self.start_steps(&tip, mixing);
         }
     }
