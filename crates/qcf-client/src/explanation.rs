@@ -1,12 +1,18 @@
 //! English sentences without protocol terms, which every interface shows for a send or an outage.
 
 mod hidden_characters;
+mod retention;
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use qcf_protocol::version::WIRE_VERSION;
+use qcf_protocol::{Network, version::WIRE_VERSION};
 
-pub use self::hidden_characters::{HiddenCharacters, find_hidden_characters};
+pub use self::{
+    hidden_characters::{HiddenCharacters, find_hidden_characters},
+    retention::{
+        describe_codename, describe_empty_restore, describe_reply_retention, describe_search,
+    },
+};
 use crate::{
     BackupStatus, OutboxEntry, Outcome, Profile, ProfileError, SearchResult, SendReport,
     SendStatus,
@@ -20,8 +26,6 @@ pub const FOLLOW_UP_LOSS_TEXT: &str = "Without a request that you sent, you can 
 /// For the deletion of a received request.
 pub const SOURCE_LOSS_TEXT: &str = "Once all of a source's requests are deleted, a later follow-up \
     appears as a new anonymous request, and nothing shows that it is from the same source.";
-const SAVED_TEXT: &str =
-    "The servers keep it for 30 days or more. That does not say whether anyone reads it.";
 const REFUSED_TEXT: &str = "Nothing will arrive, so it is safe to send again.";
 const LINK_FAILURE_TEXT: &str =
     "This device cannot reach the network: check its connection, and its proxy if it has one.";
@@ -32,10 +36,6 @@ const OVERLOAD_TEXT: &str = "The network's relays are overloaded at the moment. 
 pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
 pub const NO_RECEIPT_TEXT: &str = "No receipt will come, so it may or may not have arrived. If you \
     send the note again, use another connection: whoever dropped it may be watching for that.";
-/// Belongs wherever the user may start a search.
-pub const SEARCH_TEXT: &str = "Before you send it again, you can search the recipient's mailbox for it, \
-    for 30 days. That finds its receipt, or proves after about an hour that it will never arrive. It can \
-    show a server or an observer whom you wrote to.";
 /// For a draft of which [`Profile::has_saved_copy`] is true.
 pub const SAVED_COPY_TEXT: &str = "Another send of this note to this recipient is saved, so sending it again \
     would deliver it twice.";
@@ -43,30 +43,46 @@ const MISSING_BACKUP_TEXT: &str = "The note may arrive, but the network has not 
     from which your codename restores it. Stay online while it is being sent. If the send has ended, \
     back up your requests again. Do not send the note again.";
 
-/// Returns the name of an outbox entry's `status`, and what it means for the sender. `backup_status`
-/// is that of [`Profile::get_backup_status`](crate::Profile::get_backup_status).
+/// Returns the name of an outbox entry's `status`. `backup_status` is that of
+/// [`Profile::get_backup_status`](crate::Profile::get_backup_status).
+pub fn get_status_name(status: &SendStatus, backup_status: Option<BackupStatus>) -> &'static str {
+    match status {
+        SendStatus::Accepted(_) if status.is_accepted_with(backup_status) => "Accepted",
+        SendStatus::Uploading(..) | SendStatus::Accepted(_) => "Unconfirmed",
+        SendStatus::Saved(_) => "Saved",
+        SendStatus::Refused => "Refused",
+        SendStatus::Unresolvable | SendStatus::Unknown => "Unknown",
+    }
+}
+
+/// Returns what `status` means for the sender. The arguments are those of [`get_status_name`].
 pub fn describe_status(
     status: &SendStatus,
     backup_status: Option<BackupStatus>,
-) -> (&'static str, String) {
+    network: &Network,
+) -> String {
     match status {
-        SendStatus::Uploading(pending, _) => ("Unconfirmed", describe_unconfirmed(pending.due_ms)),
+        SendStatus::Uploading(pending, _) => describe_unconfirmed(pending.due_ms),
         SendStatus::Accepted(pending) if status.is_accepted_with(backup_status) => {
-            ("Accepted", describe_accepted(pending.list_signers().is_some(), pending.due_ms))
+            describe_accepted(pending.list_signers().is_some(), pending.due_ms)
         }
-        SendStatus::Accepted(_) => ("Unconfirmed", MISSING_BACKUP_TEXT.into()),
-        SendStatus::Saved(_) => ("Saved", describe_saved(backup_status)),
-        SendStatus::Refused => ("Refused", REFUSED_TEXT.into()),
-        SendStatus::Unresolvable => ("Unknown", format!("{NO_RECEIPT_TEXT} {SEARCH_TEXT}")),
+        SendStatus::Accepted(_) => MISSING_BACKUP_TEXT.into(),
+        SendStatus::Saved(_) => describe_saved(backup_status, network),
+        SendStatus::Refused => REFUSED_TEXT.into(),
+        SendStatus::Unresolvable => format!("{NO_RECEIPT_TEXT} {}", describe_search(network)),
         SendStatus::Unknown => {
-            ("Unknown", format!("An earlier release sent it and got no receipt. {SEARCH_TEXT}"))
+            format!("An earlier release sent it and got no receipt. {}", describe_search(network))
         }
     }
 }
 
 /// Returns what `entry` means for the sender. Unlike [`describe_status`], it does not advise sending a
 /// refused note again that another entry holds.
-pub fn describe_entry(profile: &Profile, entry: &OutboxEntry) -> Result<String, ProfileError> {
+pub fn describe_entry(
+    profile: &Profile,
+    entry: &OutboxEntry,
+    network: &Network,
+) -> Result<String, ProfileError> {
     let id = entry.get_id();
     if entry.status == SendStatus::Refused
         && let Some(draft) = profile.get_sent_draft(&id)?
@@ -77,13 +93,13 @@ pub fn describe_entry(profile: &Profile, entry: &OutboxEntry) -> Result<String, 
             return Ok(format!("Nothing of this send will arrive. {SAVED_COPY_TEXT}"));
         }
     }
-    Ok(describe_status(&entry.status, profile.get_backup_status(&id)?).1)
+    Ok(describe_status(&entry.status, profile.get_backup_status(&id)?, network))
 }
 
 /// Returns what the outcome of `report` means for the sender.
-pub fn describe_outcome(report: &SendReport) -> String {
+pub fn describe_outcome(report: &SendReport, network: &Network) -> String {
     match &report.outcome {
-        Outcome::Saved(_) => describe_saved(report.backup_status),
+        Outcome::Saved(_) => describe_saved(report.backup_status, network),
         Outcome::Refused(refusal) => format!("{} {REFUSED_TEXT}", describe_refusal(refusal)),
         Outcome::Unknown(_) if report.backup_status == Some(BackupStatus::Missing) => {
             MISSING_BACKUP_TEXT.into()
@@ -94,7 +110,7 @@ pub fn describe_outcome(report: &SendReport) -> String {
                 (false, due_ms) => describe_unconfirmed(due_ms),
             }
         }
-        Outcome::Unresolvable => format!("{NO_RECEIPT_TEXT} {SEARCH_TEXT}"),
+        Outcome::Unresolvable => format!("{NO_RECEIPT_TEXT} {}", describe_search(network)),
     }
 }
 
@@ -174,7 +190,7 @@ fn describe_unconfirmed(receipt_due_ms: u64) -> String {
     )
 }
 
-fn describe_saved(backup_status: Option<BackupStatus>) -> String {
+fn describe_saved(backup_status: Option<BackupStatus>, network: &Network) -> String {
     let caveat = match backup_status {
         Some(BackupStatus::Missing) => {
             " Your codename may not restore it: its backup has no receipt."
@@ -182,7 +198,10 @@ fn describe_saved(backup_status: Option<BackupStatus>) -> String {
         Some(BackupStatus::Accepted) => " The receipt of its codename backup has not come yet.",
         Some(BackupStatus::Saved) | None => "",
     };
-    format!("{SAVED_TEXT}{caveat}")
+    format!(
+        "The servers keep it for {} or more. That does not say whether anyone reads it.{caveat}",
+        retention::format_retention(network)
+    )
 }
 
 pub fn describe_outage(error: &TimeoutError) -> &'static str {

@@ -153,7 +153,8 @@ impl Client {
 
     /// Returns the outbox as it is stored, oldest first. Uses no network.
     pub async fn list_outbox(&self) -> Result<Vec<OutboxEntry>> {
-        self.run_offline(list_entries).await
+        let network = self.get_network();
+        self.run_offline(move |profile| list_entries(profile, &network)).await
     }
 
     /// Collects the receipts that are due, and returns the outbox, oldest first.
@@ -219,7 +220,7 @@ impl Client {
 impl SendReport {
     fn new(report: qcf_client::SendReport, network: &Network) -> Self {
         use qcf_client::Outcome::{Refused, Saved, Unknown, Unresolvable};
-        let explanation = describe_outcome(&report);
+        let explanation = describe_outcome(&report, network);
         let (outcome, reason, receipt) = match report.outcome {
             Saved(receipt) => (Outcome::Saved, None, Some(Receipt::new(&receipt, network))),
             Refused(refusal) => (Outcome::Refused, Some(refusal.to_string()), None),
@@ -275,7 +276,7 @@ fn parse_request(address: &str, note: String, is_named: bool) -> Result<qcf_clie
     Ok(qcf_client::Draft::new(Recipient::Address { address, is_named }, parse_note(note)?.as_str()))
 }
 
-fn list_entries(profile: &Profile) -> Result<Vec<OutboxEntry>> {
+fn list_entries(profile: &Profile, network: &Network) -> Result<Vec<OutboxEntry>> {
     let convert_entry = |entry: qcf_client::OutboxEntry| {
         let draft = profile.get_sent_draft(&entry.get_id())?;
         let backup_status = profile.get_backup_status(&entry.get_id())?;
@@ -284,7 +285,7 @@ fn list_entries(profile: &Profile) -> Result<Vec<OutboxEntry>> {
             is_named: draft.as_ref().map(qcf_client::Draft::is_named),
             note: draft.map(|draft| draft.note),
             outcome: (&entry.status).into(),
-            explanation: describe_entry(profile, &entry)?,
+            explanation: describe_entry(profile, &entry, network)?,
             is_accepted: entry.status.is_accepted_with(backup_status),
             is_backed_up: backup_status.map(|status| status == BackupStatus::Saved),
             receipt_due_ms: entry.status.get_pending_receipt().map(|pending| pending.due_ms),

@@ -1,19 +1,14 @@
 //! What the command line and the local page say about a send.
 
 use qcf_client::{
-    Address, Client, Draft, Recipient,
-    explanation::{SAVED_COPY_TEXT, SEARCH_TEXT, find_hidden_characters},
+    Address, Client, Draft, Network, Recipient,
+    explanation::{SAVED_COPY_TEXT, describe_search, find_hidden_characters},
 };
 
-pub const CODENAME_ADVICE: &str = "With these words and the recipient's address, anyone can read \
-    your anonymous requests and their replies, and write as you. Use them within 30 days of a request.";
 pub const ADOPTED_CODENAME_TEXT: &str = "These words are now this profile's codename. Whoever knows \
     them can read every anonymous request that you send from here, to any address, and its replies.";
 pub const UNADOPTED_CODENAME_TEXT: &str = "These words are not this profile's codename, so they will \
     not restore what you send from here, follow-ups included.";
-pub const NO_BACKUP_FOUND_ADVICE: &str = "A request of the last hour may still be on its way, usually for \
-    10 minutes: try again then, and do not send it again. Otherwise check the address; the servers keep a \
-    backup for 30 days.";
 pub const RESTORED_OUTCOME_TEXT: &str = "A backup does not say whether its request arrived. Only the outcome \
     of the send, or a reply, shows that.";
 pub const NAMED_REQUEST_WARNING: &str =
@@ -25,15 +20,23 @@ pub const PROOF_EMAIL_WARNING: &str = "The servers that receive it see its heade
 pub fn describe_doubts(client: &Client, draft: &Draft, allows_empty_note: bool) -> Option<String> {
     // A profile that cannot be read fails the send itself.
     let copy_id = client.get_profile().find_unknown_copy(draft).ok().flatten();
-    let offer = copy_id.map(|_| describe_resend("Its entry under Sent has a button for that."));
+    let offer = copy_id.map(|_| {
+        describe_resend(
+            "Its entry under Sent has a button for that.",
+            &client.get_core().get_network(),
+        )
+    });
     let doubts = describe_input_doubts(client, draft, allows_empty_note);
     offer.into_iter().chain(doubts).reduce(|offer, doubts| format!("{offer} {doubts}"))
 }
 
 /// Offers the search before a note with an unknown outcome is sent again. `instruction` says how to
 /// start it.
-pub fn describe_resend(instruction: &str) -> String {
-    format!("You have sent this note before, and it may have arrived. {SEARCH_TEXT} {instruction}")
+pub fn describe_resend(instruction: &str, network: &Network) -> String {
+    format!(
+        "You have sent this note before, and it may have arrived. {} {instruction}",
+        describe_search(network)
+    )
 }
 
 /// Returns what looks mistyped in `draft`, and whether it would deliver a saved note twice.

@@ -230,7 +230,11 @@ async fn copy_of_a_note_is_found_while_it_has_no_receipt_and_after_its_refusal()
         [Some(copy_id), None]
     );
     assert!(profile.has_saved_copy(&draft).unwrap());
-    let explanation = describe_entry(profile, &profile.get_outbox_entry(&id).unwrap().unwrap());
+    let explanation = describe_entry(
+        profile,
+        &profile.get_outbox_entry(&id).unwrap().unwrap(),
+        &simulation.initial_network,
+    );
     assert!(explanation.unwrap().ends_with("was sent again."));
 }
 
@@ -246,7 +250,11 @@ async fn refused_resend_of_a_saved_note_is_not_called_safe_to_send_again() {
     source.search_unknown_records().await.unwrap();
     let entry = profile.get_outbox_entry(&report.id.unwrap()).unwrap().unwrap();
     assert_eq!(entry.status, SendStatus::Refused);
-    assert!(describe_entry(profile, &entry).unwrap().ends_with("deliver it twice."));
+    assert!(
+        describe_entry(profile, &entry, &simulation.initial_network)
+            .unwrap()
+            .ends_with("deliver it twice.")
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -265,7 +273,11 @@ async fn saved_note_is_kept_while_a_refused_entry_holds_it_too() {
     simulation.advance_time(35 * DAY_MS);
     source.fetch_all().await;
     assert_eq!(profile.get_sent_draft(&other_id).unwrap(), None);
-    let explanation = describe_entry(profile, &profile.get_outbox_entry(&id).unwrap().unwrap());
+    let explanation = describe_entry(
+        profile,
+        &profile.get_outbox_entry(&id).unwrap().unwrap(),
+        &simulation.initial_network,
+    );
     assert_eq!(explanation.unwrap(), "Nothing of this send will arrive. Its note was sent again.");
 
     profile.delete(&id).unwrap();

@@ -202,7 +202,10 @@ impl App {
         self.drafts.progress_by_id.lock().remove(&id);
         match result {
             Ok(report) if matches!(report.outcome, Outcome::Refused(_)) => {
-                Err(Feedback::Refused(format!("Not sent. {}", describe_outcome(&report))))
+                Err(Feedback::Refused(format!(
+                    "Not sent. {}",
+                    describe_outcome(&report, &self.client.get_core().get_network())
+                )))
             }
             Ok(_)
             | Err(Error::Input(

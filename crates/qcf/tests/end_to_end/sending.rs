@@ -387,3 +387,21 @@ fn stopped_temporary_send_gets_one_instruction() {
     assert!(stdout.contains("Do not send it again"), "{stdout}");
     assert!(!stderr.contains("send the note again"), "{stderr}");
 }
+
+#[test]
+fn stated_durations_follow_from_the_network() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 2 * 3_600_000);
+    let (source, file) = (cluster.create_client("source"), cluster.get_path("codename"));
+    fs::write(&file, source.run(&["codename"]).expect_json(0)["codename"].as_str().unwrap())
+        .unwrap();
+    let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
+    for (command, expected) in [
+        (source.build_command(&["codename"]), "within 2 hours"),
+        (restore.with_option("--codename-file", &file), "over 2 hours old"),
+        (source.build_command(&["send", REPORTER, "--note", "tip"]), "keep it for 2 hours"),
+    ] {
+        let text = command.run_text().stdout;
+        assert!(text.contains(expected), "{text}");
+        assert!(!text.contains("30 days") && !text.contains("not send it again"), "{text}");
+    }
+}

@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::Args;
-use qcf_client::{Client, Codename, Digest, Error, Freshness, InputError, Profile, ThreadEntry};
+use qcf_client::{
+    Client, Codename, Digest, Error, Freshness, InputError, Profile, ThreadEntry,
+    explanation::{describe_codename, describe_empty_restore},
+};
 use serde_json::json;
 
 use super::{
@@ -15,10 +18,7 @@ use super::{
 };
 use crate::{
     describe::WIPE_CAVEAT,
-    describe_send::{
-        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, RESTORED_OUTCOME_TEXT,
-        UNADOPTED_CODENAME_TEXT,
-    },
+    describe_send::{ADOPTED_CODENAME_TEXT, RESTORED_OUTCOME_TEXT, UNADOPTED_CODENAME_TEXT},
     outcome::{
         CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
     },
@@ -81,7 +81,7 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
     let (missing_ids, unconfirmed_ids) =
         (&unfinished.missing_backup_ids, unfinished.list_unconfirmed_ids());
     let json = json!({ "codename": *words, "missing_backups": missing_ids, "unconfirmed_requests": unconfirmed_ids });
-    let mut text = format!("{}\n\n{CODENAME_ADVICE}", *words);
+    let mut text = format!("{}\n\n{}", *words, describe_codename(&client.get_core().get_network()));
     if let count @ 1.. = missing_ids.len() {
         text += &format!(
             "\nIt may not restore {count} of your requests yet.{failure} Run `qcf codename` again."
@@ -130,7 +130,10 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
             "More requests or replies may exist. Run the command again to continue.".to_owned()
         }
         (true, 0) => {
-            format!("This codename has no request to {address}.{hint} {NO_BACKUP_FOUND_ADVICE}")
+            format!(
+                "This codename has no request to {address}.{hint} {}",
+                describe_empty_restore(&client.get_core().get_network())
+            )
         }
         (true, count) => {
             format!("Found {count} of your requests to {address}. {RESTORED_OUTCOME_TEXT}")

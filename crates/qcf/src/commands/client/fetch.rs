@@ -150,7 +150,9 @@ fn create_report(
         report.messages.iter().filter(|_| format == Format::Json).map(MessageJson::new).collect();
     let json = FetchJson { download: encode_download(&report), completeness, messages };
     let exit = if report.freshness == Freshness::Fresh { Exit::Done } else { Exit::Stale };
-    let send_lines: String = report.finished_sends.iter().map(format_entry).collect();
+    let network = client.get_core().get_network();
+    let send_lines: String =
+        report.finished_sends.iter().map(|entry| format_entry(entry, &network)).collect();
     let output = Report::new(json, send_lines + &summarize_fetch(profile, &report)).with_exit(exit);
     match write_error.get() {
         None => {}

@@ -2,9 +2,11 @@
 
 use clap::Args;
 use qcf_client::{
-    Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, OutboxEntry, Profile,
-    ProfileError, ProfileErrorKind, Recipient, SearchResult, SendStatus,
-    explanation::{SAVED_COPY_TEXT, describe_entry, describe_search_result, describe_status},
+    Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, Network, OutboxEntry,
+    Profile, ProfileError, ProfileErrorKind, Recipient, SearchResult, SendStatus,
+    explanation::{
+        SAVED_COPY_TEXT, describe_entry, describe_search_result, describe_status, get_status_name,
+    },
 };
 use serde_json::{Value, json};
 
@@ -44,6 +46,7 @@ struct EntryDetails {
 pub fn run(arguments: Arguments) -> CommandResult {
     arguments.client.profile.warn_if_new();
     let client = arguments.client.open_client()?;
+    let network = client.get_core().get_network();
     let search_results = block_on(async {
         let _progress = Progress::start("collecting receipts");
         match &arguments.search {
@@ -53,9 +56,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
         .map_err(convert_error)
     })?;
     let render_with_details = |entry: &OutboxEntry| {
-        let details = load_details(client.get_profile(), entry).map_err(convert_error)?;
+        let details = load_details(client.get_profile(), entry, &network).map_err(convert_error)?;
         let search_result = search_results.iter().find(|it| it.0 == entry.get_id()).map(|it| it.1);
-        Ok(render_entry(entry, &EntryDetails { search_result, ..details }))
+        Ok(render_entry(entry, &EntryDetails { search_result, ..details }, &network))
     };
     let entries = client.get_profile().list_outbox().map_err(convert_error)?;
     let (json, lines): (Vec<_>, String) =
@@ -116,7 +119,11 @@ async fn search_entries(
     Ok(vec![(id, client.search_unknown_record(&id).await?)])
 }
 
-fn load_details(profile: &Profile, entry: &OutboxEntry) -> Result<EntryDetails, Error> {
+fn load_details(
+    profile: &Profile,
+    entry: &OutboxEntry,
+    network: &Network,
+) -> Result<EntryDetails, Error> {
     let id = entry.get_id();
     let draft = profile.get_sent_draft(&id)?;
     let resent_id = match draft.as_ref().map(|it| profile.get_draft_status(&it.id)).transpose()? {
@@ -126,7 +133,7 @@ fn load_details(profile: &Profile, entry: &OutboxEntry) -> Result<EntryDetails, 
     let backup_status = profile.get_backup_status(&id)?;
     let explanation = match resent_id {
         Some(id) => format!("Its note was sent again, as {}.", format_short_id(&id)),
-        None => describe_entry(profile, entry)?,
+        None => describe_entry(profile, entry, network)?,
     };
     Ok(EntryDetails { draft, backup_status, explanation: Some(explanation), search_result: None })
 }
@@ -172,14 +179,15 @@ fn render_draft(
 }
 
 /// Returns the lines that report the new status of `entry`.
-pub fn format_entry(entry: &OutboxEntry) -> String {
-    render_entry(entry, &EntryDetails::default()).1
+pub fn format_entry(entry: &OutboxEntry, network: &Network) -> String {
+    render_entry(entry, &EntryDetails::default(), network).1
 }
 
-fn render_entry(entry: &OutboxEntry, details: &EntryDetails) -> (Value, String) {
+fn render_entry(entry: &OutboxEntry, details: &EntryDetails, network: &Network) -> (Value, String) {
     let (id, log, draft) = (entry.get_id(), entry.get_log(), details.draft.as_ref());
     let (note, is_named) = (draft.map(|draft| draft.note.as_str()), draft.map(Draft::is_named));
-    let (name, explanation) = describe_status(&entry.status, details.backup_status);
+    let name = get_status_name(&entry.status, details.backup_status);
+    let explanation = describe_status(&entry.status, details.backup_status, network);
     let explanation = details.explanation.as_ref().unwrap_or(&explanation);
     let (outcome, position, mut detail) = match &entry.status {
         SendStatus::Saved(proof) => {

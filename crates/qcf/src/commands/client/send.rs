@@ -8,11 +8,13 @@ use std::{
 use anyhow::{Context, anyhow};
 use clap::Args;
 use qcf_client::{
-    Address, BackupStatus, Client, Digest, Draft, DraftConflict, DraftStatus, InputError, Outcome,
-    Profile, ProfileError, ProfileErrorKind, Recipient, SendOptions, SendProgress, SendReport,
-    SendStatus,
+    Address, BackupStatus, Client, Digest, Draft, DraftConflict, DraftStatus, InputError, Network,
+    Outcome, Profile, ProfileError, ProfileErrorKind, Recipient, SendOptions, SendProgress,
+    SendReport, SendStatus,
     core::UnknownCause,
-    explanation::{NO_RECEIPT_TEXT, describe_accepted, describe_outcome, describe_refusal},
+    explanation::{
+        NO_RECEIPT_TEXT, describe_accepted, describe_codename, describe_outcome, describe_refusal,
+    },
 };
 use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
@@ -26,9 +28,7 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_short_id},
-    describe_send::{
-        CODENAME_ADVICE, NAMED_REQUEST_WARNING, describe_input_doubts, describe_resend,
-    },
+    describe_send::{NAMED_REQUEST_WARNING, describe_input_doubts, describe_resend},
     outcome::{
         CommandError, CommandResult, Exit, Format, OrBadInput, Report, print_diagnostic,
         print_warning,
@@ -155,7 +155,10 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
         return common.run(Mode::StoredDraft, |profile| {
             let mut edit = find_draft(profile, prefix)?;
             if let Some(id) = profile.find_unknown_copy(&edit.draft).map_err(convert_error)? {
-                common.confirm_doubts(&describe_resend(&format_search_command(&id)))?;
+                common.confirm_doubts(&describe_resend(
+                    &format_search_command(&id),
+                    &common.client.profile.load_network()?,
+                ))?;
             }
             arguments.change_recipient(&mut edit.draft.recipient)?;
             if arguments.edit || common.note.is_some() {
@@ -300,7 +303,9 @@ impl CommonArguments {
             true => client.get_profile().find_unknown_copy(draft).map_err(convert_error)?,
             false => None,
         };
-        let offer = copy_id.map(|id| describe_resend(&format_search_command(&id)));
+        let offer = copy_id.map(|id| {
+            describe_resend(&format_search_command(&id), &client.get_core().get_network())
+        });
         let doubts = describe_input_doubts(client, draft, self.note.is_some());
         let texts = Vec::from_iter(offer.into_iter().chain(doubts));
         if texts.is_empty() || self.yes {
@@ -349,8 +354,12 @@ impl CommonArguments {
             if let Mode::Temporary(format) = mode {
                 let codename = client.get_codename().await.map_err(convert_error)?;
                 // Before the send, which a kill may interrupt.
-                print_codename(words.insert(codename.to_words()), format)
-                    .context("nothing was sent, because the codename cannot be shown")?;
+                print_codename(
+                    words.insert(codename.to_words()),
+                    format,
+                    &client.get_core().get_network(),
+                )
+                .context("nothing was sent, because the codename cannot be shown")?;
             }
             let (options, termination) =
                 (create_options(!self.no_wait, is_temporary), listen_for_termination()?);
@@ -378,7 +387,12 @@ impl CommonArguments {
                 (false, _) => "the request's backup has no receipt; `qcf codename` sends it again",
             });
         }
-        let output = create_report(&report, draft, words.as_deref().map(String::as_str));
+        let output = create_report(
+            &report,
+            draft,
+            words.as_deref().map(String::as_str),
+            &client.get_core().get_network(),
+        );
         // Only there may the result be the one place that shows the codename.
         Ok(if mode == Mode::Temporary(Format::Json) {
             output
@@ -390,8 +404,8 @@ impl CommonArguments {
 
 /// Writes `words` to standard error, and in the text format to standard output, unless both are the
 /// terminal. Fails if the stream that shows the send's other text does not take them.
-fn print_codename(words: &str, format: Format) -> io::Result<()> {
-    let text = Zeroizing::new(format!("Your codename: {words}\n{CODENAME_ADVICE}"));
+fn print_codename(words: &str, format: Format, network: &Network) -> io::Result<()> {
+    let text = Zeroizing::new(format!("Your codename: {words}\n{}", describe_codename(network)));
     if format == Format::Json {
         return writeln!(io::stderr(), "{}", *text);
     }
@@ -437,7 +451,12 @@ fn read_note() -> Result<Zeroizing<String>, CommandError> {
 }
 
 /// `codename` is that of a temporary profile, which keeps no draft and no outbox.
-fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> Report {
+fn create_report(
+    report: &SendReport,
+    draft: &Draft,
+    codename: Option<&str>,
+    network: &Network,
+) -> Report {
     let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
     let (outcome, exit, receipt, reason) = match &report.outcome {
         // After exit code 0, a source may rely on her codename alone.
@@ -457,14 +476,17 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         Outcome::Saved(receipt) => format!(
             "Saved for {recipient}: {}\n  {}",
             describe_receipt(receipt),
-            describe_outcome(report)
+            describe_outcome(report, network)
         ),
         Outcome::Refused(refusal) if codename.is_some() => format!(
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
             describe_refusal(refusal)
         ),
         Outcome::Unknown(_) if codename.is_some() && report.is_accepted && signers.is_some() => {
-            format!("Accepted for {recipient}.\n{} You get no receipt.", describe_outcome(report))
+            format!(
+                "Accepted for {recipient}.\n{} You get no receipt.",
+                describe_outcome(report, network)
+            )
         }
         Outcome::Unknown(UnknownCause::NotAwaited) if codename.is_some() && report.is_accepted => {
             format!(
@@ -491,7 +513,7 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
             } else {
                 format!(": {cause}")
             },
-            describe_outcome(report),
+            describe_outcome(report, network),
             if report.is_accepted {
                 format!("collects the receipt {}", describe_collection_time(signers.is_some()))
             } else {
@@ -501,7 +523,7 @@ fn create_report(report: &SendReport, draft: &Draft, codename: Option<&str>) -> 
         Outcome::Unresolvable => match report.id.filter(|_| codename.is_none()) {
             Some(id) => format!(
                 "Unknown for {recipient}. {}\n{}",
-                describe_outcome(report),
+                describe_outcome(report, network),
                 format_search_command(&id)
             ),
             None => format!("Unknown for {recipient}. {NO_RECEIPT_TEXT}"),

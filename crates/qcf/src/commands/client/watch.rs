@@ -14,7 +14,9 @@ use std::{
 
 use anyhow::Context;
 use clap::Args;
-use qcf_client::{Completeness, Digest, Freshness, Listing, Mailbox, Message, Profile, WatchEvent};
+use qcf_client::{
+    Completeness, Digest, Freshness, Listing, Mailbox, Message, Network, Profile, WatchEvent,
+};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
@@ -59,6 +61,7 @@ struct WatchJson<'a> {
 struct Printer {
     format: Format,
     profile: Profile,
+    network: Arc<Network>,
     listing: Listing,
     /// The foreign registrations, as they were last read.
     notices: Vec<Message>,
@@ -87,6 +90,7 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let mut printer = Printer {
         format,
         profile: profile.clone(),
+        network: client.get_core().get_network(),
         listing,
         notices,
         problems: BTreeMap::new(),
@@ -174,7 +178,9 @@ impl Printer {
                 self.print_problem(report.mailbox, problem);
                 self.print_completeness(&report.completeness);
             }
-            WatchEvent::SendFinished(entry) => write_line(self.format, &format_entry(&entry))?,
+            WatchEvent::SendFinished(entry) => {
+                write_line(self.format, &format_entry(&entry, &self.network))?
+            }
             WatchEvent::Unreachable(mailbox, error) => {
                 let problem = match error.is_link_failure() {
                     true => "This device reaches no relay. Fetching continues.",

@@ -2,17 +2,17 @@
 
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
-use qcf_client::{Address, BackupStatus, Codename, Error, Freshness, InputError, RestoreReport};
+use qcf_client::{
+    Address, BackupStatus, Codename, Error, Freshness, InputError, RestoreReport,
+    explanation::{describe_codename, describe_empty_restore},
+};
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
 use super::{AppState, Query};
 use crate::{
     describe::describe_outage,
-    describe_send::{
-        ADOPTED_CODENAME_TEXT, CODENAME_ADVICE, NO_BACKUP_FOUND_ADVICE, RESTORED_OUTCOME_TEXT,
-        UNADOPTED_CODENAME_TEXT,
-    },
+    describe_send::{ADOPTED_CODENAME_TEXT, RESTORED_OUTCOME_TEXT, UNADOPTED_CODENAME_TEXT},
     ui::{
         form::PostedForm,
         layout::{
@@ -91,7 +91,7 @@ pub async fn show_codename(app: AppState) -> PageResult {
         }
         .card {
             ol.codename { @for word in words.split(' ') { li { (word) } } }
-            p.hint { (CODENAME_ADVICE) }
+            p.hint { (describe_codename(&app.client.get_core().get_network())) }
         }
     };
     let response = app.render_page(Section::Profile, content).await?;
@@ -138,7 +138,10 @@ async fn find_requests(
         Codename::parse(words).map_err(|error| format!("Nothing was restored: {error}."))?;
     let report = app.client.restore_requests(&address, &codename).await.map_err(describe_error)?;
     let fetched = app.polling.fetch_now(&app.client).await;
-    let Some(cause) = describe_problem(report.freshness, report.request_ids.len(), fetched) else {
+    let advice = describe_empty_restore(&app.client.get_core().get_network());
+    let Some(cause) =
+        describe_problem(report.freshness, report.request_ids.len(), fetched, &advice)
+    else {
         return Ok(report);
     };
     Err(match report.request_ids.len() {
@@ -155,6 +158,7 @@ fn describe_problem(
     freshness: Freshness,
     request_count: usize,
     fetched: Result<(), Error>,
+    empty_advice: &str,
 ) -> Option<String> {
     match fetched {
         // An unfinished search opens no mailbox.
@@ -163,7 +167,7 @@ fn describe_problem(
             "The search did not finish, so requests may be missing: too few servers are working, or the download was cut short. Try again: it continues where it stopped.".to_owned(),
         ),
         _ if request_count == 0 => {
-            Some(format!("This codename has no request to that address. {NO_BACKUP_FOUND_ADVICE}"))
+            Some(format!("This codename has no request to that address. {empty_advice}"))
         }
         _ => None,
     }
@@ -200,7 +204,7 @@ mod tests {
     #[test]
     fn unfinished_search_of_a_new_profile_is_named_as_that() {
         let text =
-            describe_problem(Freshness::Stale, 0, Err(InputError::NoMailbox.into())).unwrap();
+            describe_problem(Freshness::Stale, 0, Err(InputError::NoMailbox.into()), "").unwrap();
         assert!(text.contains("it continues where it stopped"), "{text}");
     }
 }

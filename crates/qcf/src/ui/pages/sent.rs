@@ -11,7 +11,8 @@ use qcf_client::{
     BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
     SearchResult, SendStatus, SessionKey,
     explanation::{
-        FOLLOW_UP_LOSS_TEXT, SEARCH_TEXT, describe_entry, describe_search_result, describe_status,
+        FOLLOW_UP_LOSS_TEXT, describe_entry, describe_reply_retention, describe_search,
+        describe_search_result, get_status_name,
     },
 };
 use serde::Deserialize;
@@ -159,8 +160,9 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         _ => None,
     };
     let resent_id = app.use_profile(move |profile| Ok(profile.find_resent_copy(&id)?)).await?;
-    let explained_entry = entry.clone();
-    let explanation = app.use_profile(move |it| Ok(describe_entry(it, &explained_entry)?)).await?;
+    let (explained_entry, network) = (entry.clone(), app.client.get_core().get_network());
+    let explanation =
+        app.use_profile(move |it| Ok(describe_entry(it, &explained_entry, &network)?)).await?;
     let resent_status = resent_id.map(|record_id| DraftStatus::Sent { record_id });
     let consequence = match entry.session_key {
         _ if entry.status == SendStatus::Refused => match draft_status {
@@ -216,12 +218,12 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
             }
             @match draft.as_ref().map(|draft| &draft.recipient) {
                 Some(Recipient::SenderOf { request_id }) => p { a href={ "message?id=" (request_id) } { "Open the thread" } },
-                _ if entry.status.is_accepted() && !entry.is_reply() => p.hint { "Replies appear in your " a href="./" { "inbox" } " and can come for 30 days." },
+                _ if entry.status.is_accepted() && !entry.is_reply() => p.hint { "Replies appear in your " a href="./" { "inbox" } " and can come for 30 days. " (describe_reply_retention(&app.client.get_core().get_network())) },
                 _ => {}
             }
             @if is_overdue {
                 h2 { "If the receipt does not come" }
-                p.hint { (SEARCH_TEXT) }
+                p.hint { (describe_search(&app.client.get_core().get_network())) }
                 (search_button)
             }
             @if backup_status == Some(BackupStatus::Missing) { p { a href="codename" { "Your codename may not restore this yet" } } }
@@ -316,7 +318,7 @@ pub fn render_status_badge(status: &SendStatus, backup_status: Option<BackupStat
         status if status.is_accepted_with(backup_status) => Tone::Neutral,
         _ => Tone::Caution,
     };
-    render_badge(tone, describe_status(status, backup_status).0)
+    render_badge(tone, get_status_name(status, backup_status))
 }
 
 /// Makes the page reload itself while one of `entries` or its backup is being sent, or waits for its
