@@ -14,7 +14,7 @@ use crate::core::{Operation, RoundTrips, Stopwatch};
 const GRACE_PERIOD: RoundTrips = RoundTrips(20);
 /// While fresh checkpoints arrive there is no outage, so one of f + 1 silent servers is honest and slow. A
 /// server then fails only after this many timeouts.
-const SLOW_SERVER_TIMEOUT_FACTOR: u32 = 10;
+const SLOW_SERVER_TIMEOUT_FACTOR: u32 = 9;
 /// Retries can keep a slow link busy, so after this many failures link time no longer excuses a server.
 const MAX_EXCUSED_ATTEMPT_COUNT: usize = 3;
 

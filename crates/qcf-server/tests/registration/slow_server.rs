@@ -213,7 +213,7 @@ fn outage_ends_the_registration_after_twelve_seconds() {
 
 #[test]
 fn server_that_never_answers_ends_the_registration_despite_checkpoints() {
-    for (fault, expected_s) in [(Fault::Silent, 120), (Fault::WithholdsCode, 12)] {
+    for (fault, expected_s) in [(Fault::Silent, 108), (Fault::WithholdsCode, 12)] {
         let (result, duration) = run_registration(7, false, fault, Delay::Pause(u64::MAX));
         let needs_codes = matches!(result, Err(RegisterError::CodesMissing(_)));
         assert_eq!(

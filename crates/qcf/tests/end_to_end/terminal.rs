@@ -122,7 +122,8 @@ fn codename_on_several_lines_restores_and_no_word_reaches_the_shell() {
         (format!("{lines}\r"), 0),
         (format!("\r\n{}\r\n\r\n", words.replace(' ', "\r\n\r\n")), 0),
         (format!("typo\x15ä\x7f\x1b[D{}\r", words.replace(' ', "\t")), 0),
-        (format!("Your codename\r{lines}\r"), 2),
+        (format!("Your codename\r{lines}\r"), 0),
+        (format!("Your codename\rzz{lines}\r"), 2),
         (format!("\x03{lines}\r"), 2),
     ] {
         let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
