@@ -13,3 +13,5 @@
 **Cost.** The providers' rules are a model's knowledge, and can change. So a hint is a question, never a refusal.
 
 **Tests.** `registration_of_an_unlikely_address_needs_a_confirmation` in `qcf`'s end-to-end tests was seen failing without the fix. `send/address_hint.rs` has the cases.
+
+**Still wrong**, by a second model-run test: `gmal.fr`, `yahoo.con.br` and `gmailcom.com` get no hint. An address whose Cyrillic label has only Latin-looking letters, as under `.рус`, gets a needless one.

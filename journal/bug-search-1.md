@@ -17,3 +17,5 @@
 **Cost.** A few pairs of different words now match: على and علي, राज and राज़. A word that is typed without any break does not find it written with a space.
 
 **Tests.** `spellings_that_keyboards_of_one_script_produce_match` in `qcf-client` was seen failing without the fix. Its word pairs are a model's; no native speaker has checked them.
+
+**Still missed**, by a second model-run test: Urdu ئے against ۓ, مسئول against مسؤول, Khmer subscripts in another order, and a Hindi visarga that is typed as a colon.

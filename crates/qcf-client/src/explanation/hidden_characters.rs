@@ -8,7 +8,7 @@ use icu_properties::{
     props::{
         BidiClass, DefaultIgnorableCodePoint, Emoji, EmojiModifier, ExtendedPictographic,
         GeneralCategory, Ideographic, IndicSyllabicCategory, JoiningType, LineBreak,
-        PrependedConcatenationMark, Script,
+        NoncharacterCodePoint, PrependedConcatenationMark, Script,
     },
 };
 
@@ -84,7 +84,8 @@ fn is_invisible(character: char) -> bool {
         | GeneralCategory::ParagraphSeparator
         | GeneralCategory::PrivateUse => true,
         _ => {
-            character == '\u{2800}'
+            matches!(character, '\u{2800}' | '\u{fffc}' | '\u{1d159}')
+                || CodePointSetData::new::<NoncharacterCodePoint>().contains(character)
                 || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
         }
     }
@@ -113,7 +114,11 @@ fn is_ordinary(characters: &[char], index: usize, has_right_to_left_letter: bool
         '\u{200b}' => has_neighbor(&|it| {
             CodePointMapData::<LineBreak>::new().get(it) == LineBreak::ComplexContext
         }),
-        '\u{200e}' | '\u{200f}' | '\u{61c}' => has_right_to_left_letter,
+        '\u{200e}' | '\u{200f}' | '\u{61c}' => {
+            let is_left_to_right =
+                |it| CodePointMapData::<BidiClass>::new().get(it) == BidiClass::LeftToRight;
+            has_right_to_left_letter && !(is_left_to_right(previous) && is_left_to_right(next))
+        }
         '\u{fe0e}' | EMOJI_SELECTOR => {
             CodePointSetData::new::<Emoji>().contains(previous)
                 && (!previous.is_ascii() || next == KEYCAP)
@@ -179,6 +184,8 @@ mod tests {
             ("May\u{200b}\u{2060}\u{feff}", 3, 4),
             ("pl\u{200d}a\u{200c}n\u{ad}t\u{200e} 1\u{fe0f}", 5, 3),
             ("a\u{2004}b\u{3164}c\u{2800}d\u{e000}\u{202e}\u{34f}", 6, 2),
+            ("th\u{200e}e א", 1, 3),
+            ("a\u{fffc}b\u{1d159}c\u{fdd0}", 3, 2),
             ("June\u{e0034}\u{e0037}", 2, 5),
             ("می\u{200c}\u{200c}\u{200d}خواهم", 2, 4),
             ("❤\u{fe0f}\u{fe0f}\u{e0100}", 2, 3),

@@ -283,12 +283,12 @@ mod tests {
     fn domain_that_a_provider_does_not_have_gets_a_hint() {
         for (domains, expected) in [
             (
-                "gmail.de gmail.co.uk gmail.org gmail.com.br gmial.con gamil.co gmailll.com www.gmail.com",
+                "gmail.de gmail.co.uk gmail.org gmail.com.br gmial.con gmial.net gamil.de gamil.co gmailll.com www.gmail.com",
                 "gmail.com",
             ),
             ("icloud.de iclould.con", "icloud.com"),
             ("protonmail.org protomial.com", "protonmail.com"),
-            ("hotmail.org hotmale.com hotmial.con www.hotmail.com", "hotmail.com"),
+            ("hotmail.org hotmial.net hotmale.com hotmial.con www.hotmail.com", "hotmail.com"),
             ("hotmial.be", "hotmail.be"),
             ("outlok.com.br", "outlook.com.br"),
             ("yahooo.co.jp", "yahoo.co.jp"),

@@ -82,7 +82,9 @@ impl LineEditor {
                     if kind != PromptKind::Text {
                         return Err(io::Error::other(ENCODING_ERROR_TEXT));
                     }
-                    print_warning(ENCODING_ERROR_TEXT);
+                    print_warning(format!(
+                        "{ENCODING_ERROR_TEXT}. What arrived with that byte was dropped, so the note is only the text below"
+                    ));
                 }
                 Err(error) => return Err(convert_error(error)),
             }

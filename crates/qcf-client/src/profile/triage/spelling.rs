@@ -32,6 +32,9 @@ fn get_replacement(character: char) -> Option<&'static str> {
         '\u{61b}' => ";",
         '\u{61f}' => "?",
         '\u{66a}' => "%",
+        // The Hebrew geresh and gershayim.
+        '\u{5f3}' => "'",
+        '\u{5f4}' => "\"",
         // Hindi and Punjabi writers omit the nukta, and type one nasal sign for the other. In Bengali
         // and Odia, both change the word.
         '\u{93c}' | '\u{a3c}' => "",

@@ -53,7 +53,7 @@ pub(super) fn suggest_provider_domain(domain: &str) -> Option<String> {
     // An organization may name its own server after a product, as in `outlook.firm.com`.
     let is_suspect = match known_name == name {
         true => GLOBAL_NAMES.contains(&name) || !suffix.contains('.') || suffix.starts_with("com."),
-        false => osa_distance(suffix, "com") <= 1,
+        false => osa_distance(suffix, "com") <= 1 || has_same_letters(name, known_name),
     };
     is_suspect.then(|| usual_domain.to_owned())
 }
@@ -78,15 +78,15 @@ fn split_name(domain: &str) -> (&str, &str) {
 
 /// Two edits of a short name count only if they double or swap its letters.
 fn is_typo(name: &str, known_name: &str) -> bool {
-    let collect_letters = |text: &str| BTreeSet::from_iter(text.chars());
     match osa_distance(name, known_name) {
         1 => true,
-        2 => {
-            known_name.len() >= MIN_TWO_EDIT_NAME_LENGTH
-                || collect_letters(name) == collect_letters(known_name)
-        }
+        2 => known_name.len() >= MIN_TWO_EDIT_NAME_LENGTH || has_same_letters(name, known_name),
         _ => false,
     }
+}
+
+fn has_same_letters(name: &str, known_name: &str) -> bool {
+    BTreeSet::from_iter(name.chars()) == BTreeSet::from_iter(known_name.chars())
 }
 
 fn is_country_suffix(suffix: &str) -> bool {
