@@ -12,4 +12,4 @@
 
 **Cost.** Without the locks, two processes may list one message, and show a running send as a failed draft. No Android build was run.
 
-**Tests.** The reproduction with a preloaded library that refuses these commands. The repository has no test of it.
+**Tests.** `failing_lock.rs` in `qcf`'s end-to-end tests preloads a library that refuses these commands. It was seen failing when a refused lock was made an error.

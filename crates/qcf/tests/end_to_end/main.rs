@@ -14,6 +14,8 @@ mod codenames;
 mod command_line;
 mod completeness;
 #[cfg(all(feature = "interop-tests", target_os = "linux"))]
+mod failing_lock;
+#[cfg(all(feature = "interop-tests", target_os = "linux"))]
 mod failing_read;
 #[cfg(all(feature = "interop-tests", target_os = "linux"))]
 mod failing_sync;
