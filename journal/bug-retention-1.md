@@ -10,8 +10,8 @@
 
 **Unchanged.** The 30 days for replies, the day of a registration, the 7 days of a mix's answer and the month after which a device erases a note are the same on every network. The page adds how long the servers keep a reply.
 
-**Open.** An accepted entry whose receipt was never collected says "Do not send it again" until a collection changes its status, whatever its age. A saved entry states the period, and not whether it has passed.
+**An old entry** says that the servers have deleted its period, once a fetch has shown the profile that time. The device's own clock is not used: if it were ahead, the text would invite a second send.
 
 **Cost.** `describe_status`, `describe_entry` and `describe_outcome` have one more parameter.
 
-**Tests.** `stated_durations_follow_from_the_network` and `duration_is_rounded_down_to_one_unit`.
+**Tests.** `entry_says_that_its_period_is_deleted_once_the_profile_has_fetched`, `stated_durations_follow_from_the_network` and `duration_is_rounded_down_to_one_unit`.

@@ -27,6 +27,8 @@ pub const FOLLOW_UP_LOSS_TEXT: &str = "Without a request that you sent, you can 
 pub const SOURCE_LOSS_TEXT: &str = "Once all of a source's requests are deleted, a later follow-up \
     appears as a new anonymous request, and nothing shows that it is from the same source.";
 const REFUSED_TEXT: &str = "Nothing will arrive, so it is safe to send again.";
+const PERIOD_DELETED_TEXT: &str = "The servers have deleted the records of that time, so the recipient \
+    has it only if she fetched it before. If you write again, she may get it twice.";
 const LINK_FAILURE_TEXT: &str =
     "This device cannot reach the network: check its connection, and its proxy if it has one.";
 const DIAL_REFUSAL_TEXT: &str = "qcf refuses to connect, because the profile on disk has another proxy or \
@@ -77,7 +79,7 @@ pub fn describe_status(
 }
 
 /// Returns what `entry` means for the sender. Unlike [`describe_status`], it does not advise sending a
-/// refused note again that another entry holds.
+/// refused note again that another entry holds, and it knows of a period's deletion.
 pub fn describe_entry(
     profile: &Profile,
     entry: &OutboxEntry,
@@ -92,6 +94,10 @@ pub fn describe_entry(
         } else if profile.has_saved_copy(&draft)? {
             return Ok(format!("Nothing of this send will arrive. {SAVED_COPY_TEXT}"));
         }
+    }
+    let first_period = profile.read(|transaction| transaction.get_first_retained_period())?;
+    if entry.status != SendStatus::Refused && entry.get_log().period < first_period {
+        return Ok(PERIOD_DELETED_TEXT.into());
     }
     Ok(describe_status(&entry.status, profile.get_backup_status(&id)?, network))
 }

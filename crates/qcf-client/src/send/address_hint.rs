@@ -321,6 +321,13 @@ mod tests {
         }
     }
 
+    /// See `journal/bug-address-1.md`.
+    #[test]
+    #[should_panic(expected = "LookAlikeLetter")]
+    fn cyrillic_address_under_a_cyrillic_top_level_domain_gets_no_hint() {
+        assert_eq!(find_hint_for("иван@пример.рус"), None);
+    }
+
     #[test]
     fn real_addresses_get_no_hint() {
         let addresses = "ada@news.example ada@ymail.com ada@mail.com ada@hotmail.be ada@love.com ada@firm.co \

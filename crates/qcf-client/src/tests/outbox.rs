@@ -296,3 +296,17 @@ async fn collection_returns_a_failure_that_follows_its_checkpoint() {
     assert!(source.collect_receipts().await.unwrap().is_none());
     assert!(matches!(source.get_profile().list_outbox().unwrap()[0].status, SendStatus::Saved(_)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn entry_says_that_its_period_is_deleted_once_the_profile_has_fetched() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let id = super::mixes::send_without_waiting(&user).await.id.unwrap();
+    let entry = user.get_profile().get_outbox_entry(&id).unwrap().unwrap();
+    let describe =
+        || describe_entry(user.get_profile(), &entry, &simulation.initial_network).unwrap();
+    assert!(describe().contains("Do not send it again"));
+    simulation.advance_time(3 * PERIOD_MS);
+    user.fetch(&crate::FetchOptions::default()).await.unwrap();
+    assert!(describe().starts_with("The servers have deleted"), "{}", describe());
+}

@@ -275,6 +275,14 @@ mod tests {
         }
     }
 
+    /// See `journal/bug-search-1.md`.
+    #[test]
+    #[should_panic(expected = "a spelling is missed")]
+    fn rarer_spellings_match() {
+        let pairs = [("گئے", "گۓ"), ("مسئول", "مسؤول"), ("दुःख", "दु:ख")];
+        assert!(pairs.iter().any(|(word, note)| is_found(word, note)), "a spelling is missed");
+    }
+
     #[test]
     fn vietnamese_letter_does_not_make_the_accents_of_other_words_count() {
         for (word, note) in [
