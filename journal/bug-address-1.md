@@ -14,4 +14,4 @@
 
 **Tests.** `registration_of_an_unlikely_address_needs_a_confirmation` in `qcf`'s end-to-end tests was seen failing without the fix. `send/address_hint.rs` has the cases.
 
-**Still wrong**, by a second model-run test: `gmal.fr`, `yahoo.con.br` and `gmailcom.com` get no hint. An address whose Cyrillic label has only Latin-looking letters, as under `.рус`, gets a needless one.
+A second model-run test found that `gmal.fr`, `yahoo.con.br` and `gmailcom.com` got no hint, which they now do. It also found a needless one for a Cyrillic label with only Latin-looking letters, as under `.рус`. No ASCII address ends in such a top-level domain, so only a part that mixes scripts gets a hint there.

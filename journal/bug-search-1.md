@@ -18,4 +18,4 @@
 
 **Tests.** `spellings_that_keyboards_of_one_script_produce_match` in `qcf-client` was seen failing without the fix. Its word pairs are a model's; no native speaker has checked them.
 
-**Still missed**, by a second model-run test: Urdu ئے against ۓ, مسئول against مسؤول, Khmer subscripts in another order, and a Hindi visarga that is typed as a colon.
+A second model-run test found four more, which the same table and test now cover: Urdu ئے against ۓ, مسئول against مسؤول, Khmer subscripts in another order, and a Hindi visarga that is typed as a colon.

@@ -144,14 +144,18 @@ fn has_adjoining_text(local_part: &str, domain: &str) -> bool {
 }
 
 /// Finds a letter that imitates ASCII in a part that mixes scripts, or in a part of another script
-/// that imitates ASCII throughout. Accented Latin letters and ordinary Cyrillic names are neither.
+/// that imitates ASCII throughout. Accented Latin letters and ordinary Cyrillic names are neither. No
+/// ASCII address can be imitated under a real top-level domain of another script.
 fn find_look_alike_letter(address: &Address) -> Option<char> {
     let (local_part, domain) = address.as_str().rsplit_once('@')?;
     let (domain, _) = idna::domain_to_unicode(domain);
     let imitates_ascii = |text: &str| skeleton(text).all(|character| character.is_ascii());
+    let is_other_script = |text: &str| !format!("a{text}").as_str().is_single_script();
+    let top_level = domain.rsplit('.').next()?;
+    let can_imitate = !is_other_script(top_level)
+        || psl::suffix(top_level.as_bytes()).is_none_or(|suffix| !suffix.is_known());
     let is_suspect = |part: &&str| {
-        !part.is_single_script()
-            || (imitates_ascii(part) && !format!("a{part}").as_str().is_single_script())
+        !part.is_single_script() || (can_imitate && imitates_ascii(part) && is_other_script(part))
     };
     let suspect_parts = domain.split('.').chain([local_part]).filter(is_suspect);
     let letter = suspect_parts
@@ -283,7 +287,8 @@ mod tests {
     fn domain_that_a_provider_does_not_have_gets_a_hint() {
         for (domains, expected) in [
             (
-                "gmail.de gmail.co.uk gmail.org gmail.com.br gmial.con gmial.net gamil.de gamil.co gmailll.com www.gmail.com",
+                "gmail.de gmail.co.uk gmail.org gmail.com.br gmial.con gmial.net gamil.de gamil.co gmailll.com www.gmail.com \
+                gmal.fr gmailcom.com",
                 "gmail.com",
             ),
             ("icloud.de iclould.con", "icloud.com"),
@@ -292,6 +297,8 @@ mod tests {
             ("hotmial.be", "hotmail.be"),
             ("outlok.com.br", "outlook.com.br"),
             ("yahooo.co.jp", "yahoo.co.jp"),
+            ("yahoo.con.br yahoo.cmo.br", "yahoo.com.br"),
+            ("hotmail.con.uk hotmail.c.uk", "hotmail.co.uk"),
         ] {
             for domain in domains.split(' ') {
                 let hint = AddressHint::DomainTypo { suggested_domain: expected.to_owned() };
@@ -321,11 +328,16 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-address-1.md`.
     #[test]
-    #[should_panic(expected = "LookAlikeLetter")]
-    fn cyrillic_address_under_a_cyrillic_top_level_domain_gets_no_hint() {
-        assert_eq!(find_hint_for("иван@пример.рус"), None);
+    fn address_in_the_script_of_its_top_level_domain_gets_no_hint() {
+        for address in ["иван@пример.рус", "сара@почта.рф", "иван@оса.рф"]
+        {
+            assert_eq!(find_hint_for(address), None, "{address}");
+        }
+        // A Latin o, and a Cyrillic top-level domain that does not exist.
+        for address in ["иван@пoчта.рф", "ada@paper.\u{441}\u{430}"] {
+            assert!(matches!(find_hint_for(address), Some(AddressHint::LookAlikeLetter { .. })));
+        }
     }
 
     #[test]

@@ -66,8 +66,13 @@ pub(super) fn load_journal(
         }
         copy.insert_blob(&partition, &view.to_be_bytes(), &pages);
     }
-    // After a power loss this may be a pruned view, in which no server signs anyway.
-    if let Some((&view, _)) = record.sizes.iter().rfind(|(_, size)| **size > 0) {
+    // After a power loss this may be a pruned view, in which no server signs anyway. The record may also
+    // be of an epoch whose journal the engine has removed.
+    let epochs =
+        Vec::from_iter(list_partitions(directory)?.iter().map(|it| parse_epoch(&get_name(it))));
+    let is_removed =
+        !epochs.is_empty() && epochs.iter().all(|it| *it > parse_epoch(&record.partition));
+    if let Some((&view, _)) = record.sizes.iter().rfind(|(_, size)| **size > 0 && !is_removed) {
         record_lost_view(&record.partition, view, report);
     }
     Ok(copy)

@@ -136,6 +136,81 @@ fn record_after_a_power_loss_or_a_full_disk_marks_no_server() {
     }
 }
 
+/// Replaces the file with one whose reads fail with EIO.
+#[cfg(target_os = "linux")]
+fn create_bad_sector(keys: &Keys, name: &str) {
+    fs::remove_file(keys.get_path(name)).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", keys.get_path(name)).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn bad_sector_is_reported_as_a_loss_once() {
+    let [_, page] = &create_pages();
+    // Each start waits 10 s for the sector.
+    std::thread::scope(|scope| {
+        for (name, expected) in [(RECORD_FILE, LostVotes::Any), (VIEW_FILE, LOST_VIEW)] {
+            scope.spawn(move || {
+                let keys = create_journal(page, 1, Some(get_payload_size(page)));
+                create_bad_sector(&keys, name);
+                assert_eq!([(); 2].map(|()| keys.load_blob().err()), [Some(expected), None]);
+            });
+        }
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn file_that_is_unreadable_for_a_second_loses_no_vote() {
+    let [_, page] = create_pages();
+    let keys = create_journal(&page, 1, Some(get_payload_size(&page)));
+    fs::copy(keys.get_path(VIEW_FILE), keys.get_path("intact")).unwrap();
+    create_bad_sector(&keys, VIEW_FILE);
+    std::thread::scope(|scope| {
+        let start = scope.spawn(|| keys.load_blob());
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        fs::rename(keys.get_path("intact"), keys.get_path(VIEW_FILE)).unwrap();
+        assert!(start.join().unwrap() == Ok(page));
+    });
+}
+
+/// A power loss can leave the record as it was two epochs ago. No server signs in that epoch again.
+#[test]
+fn record_of_a_removed_epoch_loses_no_view_of_a_later_one() {
+    let [_, page] = create_pages();
+    let keys = create_journal(&page, 1, Some(get_payload_size(&page)));
+    fs::rename(keys.get_path("votes/v1-epoch-0"), keys.get_path("votes/v1-epoch-2")).unwrap();
+    assert_eq!(keys.open_journal().unwrap().1, None);
+}
+
+/// The files of 0.3 cannot tell these two faults from a power loss in the first vote. See
+/// `journal/bug-recheck-5.md`.
+#[test]
+#[should_panic(expected = "the damaged record hid the lost write")]
+fn zeroed_record_hides_no_lost_write() {
+    check_damaged_record_hides_no_lost_write(1, |content| content.fill(0));
+}
+
+/// One checksum cannot tell this damage from a torn write. See `journal/bug-resize-4.md`.
+#[test]
+#[should_panic(expected = "the damaged record hid the lost write")]
+fn two_flipped_bits_in_a_record_of_over_one_sector_hide_no_lost_write() {
+    check_damaged_record_hides_no_lost_write(40, |content| content[512] ^= 0b11);
+}
+
+#[test]
+fn flipped_bit_in_the_second_sector_of_the_record_hides_no_lost_write() {
+    check_damaged_record_hides_no_lost_write(40, |content| content[512] ^= 0b1);
+}
+
+fn check_damaged_record_hides_no_lost_write(view_count: u64, damage: fn(&mut Vec<u8>)) {
+    let [_, page] = create_pages();
+    let keys = create_journal(&page, view_count, Some(get_payload_size(&page)));
+    keys.damage_file(VIEW_FILE, |content| content[PAGE_SIZE..].fill(0));
+    keys.damage_file(RECORD_FILE, damage);
+    assert!(keys.load_blob().is_err(), "the damaged record hid the lost write");
+}
+
 #[test]
 fn votes_of_a_downgrade_are_imported_beside_the_earlier_copies() {
     let ([image, _], [_, page]) = (create_images(), create_pages());

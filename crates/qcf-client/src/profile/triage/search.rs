@@ -257,6 +257,11 @@ mod tests {
             ("ஸ்ரீ", "ஶ்ரீ"),
             ("แดง", "เเดง"),
             ("น้ำ", "น\u{e4d}\u{e49}า"),
+            ("گئے", "گۓ"),
+            ("مسئول", "مسؤول"),
+            ("दुःख", "दु:ख"),
+            ("ស\u{17d2}ត\u{17d2}រី", "ស\u{17d2}រ\u{17d2}តី"),
+            ("កណ\u{17d2}ដាល", "កណ\u{17d2}តាល"),
         ] {
             assert!(is_found(first, second) && is_found(second, first), "{first} {second}");
         }
@@ -273,14 +278,6 @@ mod tests {
         ] {
             assert!(!is_found(word, note), "{word}");
         }
-    }
-
-    /// See `journal/bug-search-1.md`.
-    #[test]
-    #[should_panic(expected = "a spelling is missed")]
-    fn rarer_spellings_match() {
-        let pairs = [("گئے", "گۓ"), ("مسئول", "مسؤول"), ("दुःख", "दु:ख")];
-        assert!(pairs.iter().any(|(word, note)| is_found(word, note)), "a spelling is missed");
     }
 
     #[test]

@@ -3,8 +3,13 @@
 
 use icu_properties::{CodePointMapData, props::GeneralCategory};
 
+const ARABIC_HAMZA_ABOVE: char = '\u{654}';
+const ARABIC_WAW: char = '\u{648}';
+const ARABIC_YEH: char = '\u{64a}';
+const ARABIC_YEH_BARREE: char = '\u{6d2}';
 const DEVANAGARI_ANUSVARA: char = '\u{902}';
 const DEVANAGARI_VIRAMA: char = '\u{94d}';
+const KHMER_COENG: char = '\u{17d2}';
 const MALAYALAM_VIRAMA: char = '\u{d4d}';
 
 /// Returns `characters`, which are in NFKD and have no joiners, with one spelling for each variant.
@@ -40,6 +45,8 @@ fn get_replacement(character: char) -> Option<&'static str> {
         '\u{93c}' | '\u{a3c}' => "",
         '\u{901}' => "\u{902}",
         '\u{a70}' => "\u{a02}",
+        // The Devanagari visarga is often typed as the colon that it resembles.
+        '\u{903}' => ":",
         // The Marathi candra a, the Gurmukhi vowel bearers, the Assamese ra, and the Tamil sha of śrī.
         '\u{972}' => "\u{90d}",
         '\u{a72}' | '\u{a73}' => "\u{a05}",
@@ -75,6 +82,19 @@ fn push_combining(text: &mut Vec<char>, character: char) {
         {
             text.truncate(text.len() - 2);
             text.extend([DEVANAGARI_ANUSVARA, character]);
+        }
+        // A hamza before a waw sits on a yeh or on another waw. Before a yeh barree, it sits on a yeh or
+        // on that letter.
+        ([.., seat @ ARABIC_YEH, ARABIC_HAMZA_ABOVE], ARABIC_WAW | ARABIC_YEH_BARREE) => {
+            *seat = character;
+            text.extend((character == ARABIC_WAW).then_some(character));
+        }
+        // The Khmer subscripts da and ta look the same.
+        ([.., KHMER_COENG], 'ដ') => push_combining(text, 'ត'),
+        // The Khmer subscript ro is typed before or after another subscript.
+        ([.., KHMER_COENG, ro @ 'រ', KHMER_COENG], _) => {
+            let ro = std::mem::replace(ro, character);
+            text.push(ro);
         }
         // A Thai tone mark is typed before or after the vowel that it stands above.
         ([.., tone @ '\u{e48}'..='\u{e4b}'], '\u{e31}' | '\u{e34}'..='\u{e37}' | '\u{e4d}') => {

@@ -46,14 +46,19 @@ pub(super) fn suggest_provider_domain(domain: &str) -> Option<String> {
     let is_meant = |known: &&str| *known == name || (!is_listed_name && is_typo(name, known));
     let known_name = GLOBAL_NAMES.into_iter().chain(NATIONAL_NAMES).find(is_meant)?;
     let usual_domain = domains.find(|known| split_name(known).0 == known_name)?;
-    if NATIONAL_NAMES.contains(&known_name) && is_country_suffix(suffix) && !is_typo_of_com(suffix)
+    if NATIONAL_NAMES.contains(&known_name)
+        && let Some(suffix) = correct_country_suffix(suffix)
     {
         return Some(format!("{known_name}.{suffix}"));
     }
     // An organization may name its own server after a product, as in `outlook.firm.com`.
     let is_suspect = match known_name == name {
         true => GLOBAL_NAMES.contains(&name) || !suffix.contains('.') || suffix.starts_with("com."),
-        false => osa_distance(suffix, "com") <= 1 || has_same_letters(name, known_name),
+        false => {
+            osa_distance(suffix, "com") <= 1
+                || is_country_suffix(suffix)
+                || has_same_letters(name, known_name)
+        }
     };
     is_suspect.then(|| usual_domain.to_owned())
 }
@@ -81,8 +86,16 @@ fn is_typo(name: &str, known_name: &str) -> bool {
     match osa_distance(name, known_name) {
         1 => true,
         2 => known_name.len() >= MIN_TWO_EDIT_NAME_LENGTH || has_same_letters(name, known_name),
-        _ => false,
+        _ => name.strip_suffix("com") == Some(known_name),
     }
+}
+
+/// Returns `suffix` if it is a country's, or the commercial one of its country if it is an edit from that.
+fn correct_country_suffix(suffix: &str) -> Option<String> {
+    let country = suffix.rsplit('.').next()?;
+    [suffix.to_owned(), format!("com.{country}"), format!("co.{country}")]
+        .into_iter()
+        .find(|it| is_country_suffix(it) && !is_typo_of_com(it) && osa_distance(it, suffix) <= 1)
 }
 
 fn has_same_letters(name: &str, known_name: &str) -> bool {
