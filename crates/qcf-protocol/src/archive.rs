@@ -58,8 +58,8 @@ impl Schedule {
         list_archives(first_period, last_period)
     }
 
-    /// Returns the period or archive of each of the `period_roots` of a header at `time_ms`. Under
-    /// parameters of version 1, those end before the archives.
+    /// Returns the periods and archives that every header at `time_ms` retains. It may
+    /// [extend](crate::Header::list_tables) earlier ones.
     pub fn list_tables(&self, time_ms: u64) -> impl Iterator<Item = u32> + Clone + use<> {
         self.get_retained_periods(time_ms).chain(self.list_retained_archives(time_ms))
     }

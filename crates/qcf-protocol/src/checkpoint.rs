@@ -1,6 +1,9 @@
 //! Block headers, the votes on them, and the certificates that make them checkpoints.
 
-use std::sync::Arc;
+use std::{
+    io::{self, Read, Write},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
@@ -12,12 +15,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Network, Signers, VerifyError,
+    codec::read_value,
     constants::PROTOCOL_VERSION,
+    delay::Delay,
     error::{Field, require_equal},
 };
 
+/// Starts the encoding of a header with a delay. It is no version, so a header without a delay keeps the
+/// encoding, and so the digest, that earlier releases gave it.
+const DELAY_MARKER: u8 = u8::MAX;
+
 /// Commits to a block's body and to the state after the block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Header {
     pub version: u8,
@@ -42,6 +51,8 @@ pub struct Header {
     /// The root of the table of mailboxes of each retained period, oldest first, and then of each
     /// [notice archive](crate::archive).
     pub period_roots: Vec<Digest>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay: Option<Delay>,
 }
 
 /// What a vote in one view says.
@@ -78,6 +89,46 @@ impl Header {
     /// Returns the digest that identifies the block.
     pub fn compute_digest(&self) -> Digest {
         hash_labeled("qcf-v1-header", self)
+    }
+}
+
+impl BorshSerialize for Header {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(delay) = &self.delay {
+            borsh::to_writer(&mut *writer, &(DELAY_MARKER, delay))?;
+        }
+        let numbers = [self.epoch, self.view, self.height, self.time_ms];
+        let digests = [
+            self.parent,
+            self.body_digest,
+            self.config_digest,
+            self.nonce_root,
+            self.control_digest,
+        ];
+        borsh::to_writer(writer, &(self.version, numbers, digests, &self.period_roots))
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (delay, version) = match read_value(reader)? {
+            DELAY_MARKER => (Some(read_value(reader)?), read_value(reader)?),
+            version => (None, version),
+        };
+        Ok(Self {
+            version,
+            epoch: read_value(reader)?,
+            view: read_value(reader)?,
+            height: read_value(reader)?,
+            time_ms: read_value(reader)?,
+            parent: read_value(reader)?,
+            body_digest: read_value(reader)?,
+            config_digest: read_value(reader)?,
+            nonce_root: read_value(reader)?,
+            control_digest: read_value(reader)?,
+            period_roots: read_value(reader)?,
+            delay,
+        })
     }
 }
 

@@ -10,6 +10,7 @@ pub mod change;
 pub mod checkpoint;
 pub mod codec;
 pub mod constants;
+pub mod delay;
 pub mod endpoint;
 pub mod envelope;
 pub mod epoch_range;

@@ -127,7 +127,7 @@ impl HeadProof {
     ) -> Result<VerifiedHead, VerifyError> {
         let header = checkpoint.get_header();
         let mut period_roots =
-            network.get_schedule().list_tables(header.time_ms).zip(&header.period_roots);
+            header.list_tables(network.get_schedule()).into_iter().zip(&header.period_roots);
         let (_, period_root) = period_roots.find(|(period, _)| *period == log.period).ok_or(
             VerifyError::PeriodNotRetained { period: log.period, time_ms: header.time_ms },
         )?;
@@ -159,7 +159,7 @@ pub fn verify_heads(
     proofs: Vec<HeadProof>,
 ) -> Result<Vec<VerifiedHead>, VerifyError> {
     let header = checkpoint.get_header();
-    let tables = network.get_schedule().list_tables(header.time_ms);
+    let tables = header.list_tables(network.get_schedule()).into_iter();
     let periods = tables.filter(|period| is_archive(*period) == selector.is_for_archives);
     require_equal(Field::HeadCount, proofs.len(), periods.clone().count())?;
     let verify_head = |(period, proof): (u32, HeadProof)| {

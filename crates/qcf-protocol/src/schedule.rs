@@ -41,11 +41,21 @@ impl Schedule {
         self.get_period_end_ms(period).saturating_add(self.get_max_lifetime_ms())
     }
 
-    /// Returns the time after which the logs of `period` no longer grow. They take the groups of its
-    /// last slots beyond the last expiry, for half a period at most.
+    /// Returns the [delivery time](crate::Header::get_delivery_time_ms) after which the logs of `period`
+    /// no longer grow. They take the groups of its last slots beyond the last expiry.
     pub fn get_closing_time_ms(&self, period: u32) -> u64 {
-        let delay_ms = SLOT_LIFETIME_MS.min(self.period_ms / 2).max(self.get_max_lifetime_ms());
-        self.get_period_end_ms(period).saturating_add(delay_ms)
+        self.get_period_end_ms(period).saturating_add(self.get_closing_delay_ms())
+    }
+
+    /// Returns the time from the end of a period to its closing: an hour, or less for short periods.
+    pub fn get_closing_delay_ms(&self) -> u64 {
+        SLOT_LIFETIME_MS.min(self.period_ms / 2).max(self.get_max_lifetime_ms())
+    }
+
+    /// Returns the first time at which [`Self::get_retained_periods`] starts after `period`.
+    pub fn get_deletion_time_ms(&self, period: u32) -> u64 {
+        let delay_ms = self.period_ms.min(self.get_max_lifetime_ms() + 1);
+        self.get_period_end_ms(period.saturating_add(1)).saturating_add(delay_ms)
     }
 
     /// Returns a time after which no block holds a record with `expiry_s`: that expiry, or the closing
@@ -73,7 +83,7 @@ impl Schedule {
     }
 
     /// Returns the periods whose logs exist at `time_ms`. A log stays for a whole period after its
-    /// last expiry.
+    /// last expiry, and longer if a [header](crate::Header::get_first_period) says so.
     pub fn get_retained_periods(&self, time_ms: u64) -> RangeInclusive<u32> {
         let first_open_period =
             self.get_period(time_ms.saturating_sub(self.get_max_lifetime_ms() + 1));

@@ -227,6 +227,7 @@ impl TestNetwork {
                 .prove_beacon()
                 .map_or(Digest([0; 32]), |it| it.compute_control_digest()),
             period_roots,
+            delay: None,
         });
         (
             Heads { checkpoint, proofs },

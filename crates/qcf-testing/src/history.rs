@@ -70,13 +70,14 @@ impl History {
     ) -> Option<()> {
         let tip = replica.get_tip()?;
         let checkpoint = tip.checkpoint.clone().verify(network).unwrap();
-        let Header { height, time_ms, .. } = tip.checkpoint.header;
+        let Header { height, .. } = tip.checkpoint.header;
+        let tables = tip.checkpoint.header.list_tables(network.get_schedule());
         for mailbox in 0..mailbox_count {
             let prove_heads =
                 |period| tip.prove_heads(&MailboxQuery(vec![LogId { period, mailbox }]));
             let proofs = [prove_heads(0).proofs, prove_heads(ARCHIVE_FLAG).proofs].concat();
             assert_eq!(proofs.len(), tip.checkpoint.header.period_roots.len());
-            for (period, proof) in network.get_schedule().list_tables(time_ms).zip(proofs) {
+            for (&period, proof) in tables.iter().zip(proofs) {
                 let log = LogId { period, mailbox };
                 let head = proof.verify(network, &checkpoint, log).unwrap();
                 let mut records = Vec::new();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Digest, Network, Schedule,
+    Address, Digest, Header, Network, Schedule,
     backup::{BackupKey, RequestBackup},
     constants::SLOT_LIFETIME_MS,
     registration::to_seconds,
@@ -114,7 +114,7 @@ impl Transaction<'_> {
 
     fn store_restore(
         &self,
-        ScanResult { scan, freshness, is_finished, time_ms, traffic }: ScanResult,
+        ScanResult { scan, freshness, is_finished, checkpoint, traffic }: ScanResult,
         stored: StoredCodename,
         recipient: &Address,
         network: &Network,
@@ -129,7 +129,7 @@ impl Transaction<'_> {
         }
         if is_finished {
             let key = BackupKey::derive(&stored.seed, recipient);
-            self.open_mailboxes(&key, &backups, recipient, network, time_ms)?;
+            self.open_mailboxes(&key, &backups, recipient, network, checkpoint.get_header())?;
         }
         self.store_scan(scan.clone())?;
         let (mut request_ids, mut closed_id) = (Vec::new(), None);
@@ -166,13 +166,13 @@ impl Transaction<'_> {
         backups: &[RequestBackup],
         recipient: &Address,
         network: &Network,
-        time_ms: u64,
+        header: &Header,
     ) -> StorageResult<()> {
         let decoys = Vec::from_iter((0..MAILBOX_COUNT_STEP as u32).map(|it| key.derive_decoy(it)));
         let decoy_count = backups.len().max(1).next_multiple_of(MAILBOX_COUNT_STEP) - backups.len();
         let (decoys, surplus_decoys) = decoys.split_at(decoy_count);
         surplus_decoys.iter().try_for_each(|decoy| self.close_request(&decoy.id))?;
-        let expiry_s = to_seconds(time_ms + SLOT_LIFETIME_MS);
+        let expiry_s = to_seconds(header.time_ms + SLOT_LIFETIME_MS);
         let mut restored_ids = Vec::new();
         for (index, backup) in backups.iter().chain(decoys).enumerate() {
             let Some(key) = backup.restore_key(network, recipient, expiry_s) else { continue };
@@ -185,7 +185,7 @@ impl Transaction<'_> {
                 self.restore_request(backup, recipient)?;
                 restored_ids.push(backup.id);
             }
-            self.reopen_request(backup, key, network.get_schedule(), time_ms)?;
+            self.reopen_request(backup, key, network.get_schedule(), header)?;
         }
         // The upgrade had no key for a request that was already deleted or closed.
         self.add_tombstones_of_answered_replies(|id, _| restored_ids.contains(id))
@@ -198,18 +198,18 @@ impl Transaction<'_> {
         self.put(&SentRequest { id, address: recipient.clone(), token: backup.token.clone() })
     }
 
-    /// Makes the next fetch read all that the reply mailbox retains at the agreed `time_ms`, or
+    /// Makes the next fetch read all that the reply mailbox retains under `header`, or
     /// continue if the profile reads it already.
     fn reopen_request(
         &self,
         backup: &RequestBackup,
         key: ReplyKey,
         schedule: &Schedule,
-        time_ms: u64,
+        header: &Header,
     ) -> StorageResult<()> {
         let (mailbox, periods) =
-            (Mailbox::Reply(backup.id), schedule.get_retained_periods(time_ms));
-        let first_period = *periods.start();
+            (Mailbox::Reply(backup.id), header.list_periods(schedule).into_iter());
+        let first_period = header.get_first_period(schedule);
         self.put(&OpenRequest { id: backup.id, mailbox, key })?;
         if let Some(mut subscription) = self.get::<Subscription>(&mailbox)? {
             // A period without a cursor would be read from the start of the key's polling window, which is today.

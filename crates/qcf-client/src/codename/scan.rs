@@ -6,8 +6,9 @@ use std::{collections::BTreeMap, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_protocol::{
-    Digest, VerifiedPage,
+    Digest, VerifiedCheckpoint, VerifiedPage,
     backup::{BackupKey, RequestBackup},
+    delay::MAX_PERIOD_COUNT,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -20,8 +21,6 @@ use crate::{
 
 /// A scan keeps the newest this many requests. Only a holder of the codename can add one.
 const MAX_REQUEST_COUNT: usize = 1024;
-/// The servers retain this many periods at most.
-const MAX_CURSOR_COUNT: usize = 3;
 /// A kill repeats this much of a scan. The commits do not depend on what it finds.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -44,8 +43,7 @@ pub(super) struct ScanResult {
     pub freshness: Freshness,
     /// Whether every record under the latest checkpoint has been read. That may be a stale one.
     pub is_finished: bool,
-    /// The agreed time of that checkpoint.
-    pub time_ms: u64,
+    pub checkpoint: VerifiedCheckpoint,
     pub traffic: Traffic,
 }
 
@@ -94,7 +92,7 @@ impl BackupScan {
     fn advance_cursor(&mut self, period: u32, position: u64) {
         let cursor = self.cursors.entry(period).or_default();
         *cursor = position.max(*cursor);
-        if self.cursors.len() > MAX_CURSOR_COUNT {
+        if self.cursors.len() > MAX_PERIOD_COUNT {
             self.cursors.pop_first();
         }
     }
@@ -161,7 +159,7 @@ impl Client {
                 scan: scan.clone(),
                 freshness: fetched.freshness,
                 is_finished: fetched.freshness == Freshness::Fresh || scan.has_read_all(&fetched),
-                time_ms: fetched.mailbox_heads.get_time_ms(),
+                checkpoint: fetched.mailbox_heads.checkpoint.clone(),
                 traffic: traffic.clone(),
             };
             if result.is_finished || !repeat_limit.allows_repeat(has_advanced) {

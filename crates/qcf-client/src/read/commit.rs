@@ -157,11 +157,9 @@ impl Commit {
                     }
                 }
                 Update::End(scope, end) => {
-                    if let Some(DownloadEnd { time_ms, .. }) = *end {
-                        transaction.advance_time(
-                            AgreedTime { schedule: *schedule, time_ms },
-                            &mut skipped_period,
-                        )?;
+                    if let Some(DownloadEnd { checkpoint, .. }) = end {
+                        let time = AgreedTime::new(*schedule, checkpoint.get_header());
+                        transaction.advance_time(time, &mut skipped_period)?;
                     }
                     checks.push((
                         scope.mailbox,

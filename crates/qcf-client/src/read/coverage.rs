@@ -187,11 +187,11 @@ fn get_mailbox_status(subscription: &Subscription, time: Option<AgreedTime>) -> 
         state,
         checked_time_ms: subscription.checked_time_ms,
         due_time_ms,
-        deadline_ms: time.map(|time| subscription.get_deadline_ms(&time.schedule)),
+        deadline_ms: time.map(|time| subscription.get_deadline_ms(time)),
     }
 }
 
-fn get_key_status(last_period: u32, AgreedTime { schedule, time_ms }: AgreedTime) -> KeyStatus {
+fn get_key_status(last_period: u32, AgreedTime { schedule, time_ms, .. }: AgreedTime) -> KeyStatus {
     match schedule.get_period(time_ms).cmp(&last_period) {
         Ordering::Less => KeyStatus::Valid,
         Ordering::Equal => KeyStatus::Expiring { end_ms: schedule.get_period_end_ms(last_period) },

@@ -133,7 +133,7 @@ pub(super) async fn download_mailbox(
     fetch_plan.cursors.extend(ranges.map(|range| (range.log.period, range.positions.end)));
     let end = fetched.map(|fetched| DownloadEnd {
         freshness: fetched.freshness,
-        time_ms: fetched.mailbox_heads.get_time_ms(),
+        checkpoint: fetched.mailbox_heads.checkpoint,
         logs: fetched.logs,
     });
     on_update(Update::End(*scope, end.clone().ok()));

@@ -7,6 +7,7 @@
 //! wire depends on what decrypts.
 
 mod admission;
+mod agreed_time;
 mod budget;
 mod commit;
 mod commit_pacer;
@@ -31,8 +32,9 @@ mod watch;
 
 pub(crate) use self::{
     admission::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
+    agreed_time::AgreedTime,
     page_queue::{QueueCounts, QueuedPage},
-    subscription::{AgreedTime, Subscription},
+    subscription::Subscription,
 };
 pub use self::{
     coverage::{Completeness, KeyStatus, MailboxState, MailboxStatus},

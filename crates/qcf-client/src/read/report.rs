@@ -56,7 +56,7 @@ impl FetchReport {
     ) -> Self {
         let freshness = completeness.decide_freshness(session.selection, session.is_fresh());
         let ends = session.downloads.iter().flat_map(|downloaded| &downloaded.end);
-        let time_ms = ends.map(|end| end.time_ms).min().or(completeness.latest_time_ms);
+        let time_ms = ends.map(|end| end.get_time_ms()).min().or(completeness.latest_time_ms);
         let (mut reads, mut total) = (Vec::new(), session.checkpoint_traffic);
         for Downloaded { mailbox, end, traffic, .. } in session.downloads {
             let (logs, failure) = match end {

@@ -17,6 +17,7 @@ use super::{
     page_queue::{AllowanceShares, QueueAllowance},
     plan::{ReadPlan, Selection, Target},
     schedule::draw_start_delays,
+    subscription::DownloadEnd,
 };
 use crate::{
     Client, Freshness, Mailbox,
@@ -161,7 +162,7 @@ impl Client {
         let cursors = ranges.map(|range| (range.log.period, range.positions.end)).collect();
         let first_end = result.downloads.first().and_then(|it| it.end.as_ref().ok());
         let checked_time_ms =
-            first_end.filter(|end| end.freshness == Freshness::Fresh).map(|end| end.time_ms);
+            first_end.filter(|end| end.freshness == Freshness::Fresh).map(DownloadEnd::get_time_ms);
         let is_limited =
             |it: &Downloaded| it.get_freshness() == Freshness::Stale && !it.is_interrupted();
         let has_reached_limit = result.downloads.iter().any(is_limited);
@@ -174,13 +175,14 @@ impl<F: Fn(DownloadStep)> Session<'_, F> {
     /// Gets the agreed time without naming a mailbox, since no result depends on the device's clock.
     async fn fetch_time(&self, result: &mut SessionResult) {
         let (operation, start) = (self.client.core.start_operation(), Instant::now());
-        match timeout_at(self.deadline, operation.fetch_time_ms()).await {
-            Ok(Ok((time_ms, freshness))) => {
+        match timeout_at(self.deadline, operation.fetch_checkpoint()).await {
+            Ok(Ok((checkpoint, freshness))) => {
                 self.admission.record_checkpoint(freshness == Freshness::Fresh, start);
                 result.skipped_count += usize::from(freshness == Freshness::Stale);
-                self.publish_time(time_ms);
                 let schedule = *operation.get_network().get_schedule();
-                self.send_update(Update::Time(AgreedTime { schedule, time_ms }));
+                let time = AgreedTime::new(schedule, checkpoint.get_header());
+                self.publish_time(time.time_ms);
+                self.send_update(Update::Time(time));
             }
             Ok(Err(failure)) => result.checkpoint_failure = Some(failure),
             Err(_) => result.skipped_count += 1,
@@ -273,7 +275,7 @@ impl<F: Fn(DownloadStep)> Session<'_, F> {
         .await;
         self.admission.record_download(&downloaded, start, missing_count.is_some());
         if let Ok(end) = &downloaded.end {
-            self.publish_time(end.time_ms);
+            self.publish_time(end.get_time_ms());
         }
         self.shares.lock().release_records(reserved_count, downloaded.count_records());
         (!downloaded.is_cut_short).then_some(downloaded)

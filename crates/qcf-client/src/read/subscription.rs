@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{Digest, Schedule};
+use qcf_protocol::{Digest, Schedule, VerifiedCheckpoint};
 
-use super::schedule::MAX_DUE_DELAY;
+use super::{AgreedTime, schedule::MAX_DUE_DELAY};
 use crate::{
     Profile, ProfileError, WarningCause,
     core::{Freshness, LogRange},
@@ -37,18 +37,11 @@ pub(crate) struct Subscription {
     /// The agreed time at which the last check ends. `None` if the last download reached no fresh
     /// head, or a renewal or the start of a watch has followed it.
     pub due_time_ms: Option<u64>,
-    /// Every record that was agreed until this time has been downloaded, or has a warning.
+    /// Every record that was agreed until this time has been downloaded, or has a warning. So has
+    /// every mixed record that expires before it.
     pub checked_time_ms: Option<u64>,
     /// Whether the last download ended before a fresh head.
     pub is_unfinished: bool,
-}
-
-/// The time of the latest verified checkpoint, with the schedule that offline calls need to
-/// interpret it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AgreedTime {
-    pub schedule: Schedule,
-    pub time_ms: u64,
 }
 
 /// What a download set out to read.
@@ -69,7 +62,7 @@ pub(crate) struct DownloadScope {
 #[derive(Clone, Debug)]
 pub(crate) struct DownloadEnd {
     pub freshness: Freshness,
-    pub time_ms: u64,
+    pub checkpoint: VerifiedCheckpoint,
     pub logs: Vec<LogRange>,
 }
 
@@ -82,11 +75,10 @@ impl Entry for Subscription {
     }
 }
 
-impl Entry for AgreedTime {
-    const TABLE: &'static str = "agreed time";
-    type Key = ();
-
-    fn get_key(&self) {}
+impl DownloadEnd {
+    pub fn get_time_ms(&self) -> u64 {
+        self.checkpoint.get_header().time_ms
+    }
 }
 
 impl Mailbox {
@@ -139,9 +131,8 @@ impl Subscription {
     }
 
     /// Returns the agreed time until which the servers keep every record that is not downloaded.
-    pub fn get_deadline_ms(&self, schedule: &Schedule) -> u64 {
-        let period = self.first_open_period.max(self.first_promised_period);
-        schedule.get_period_end_ms(period.saturating_add(1))
+    pub fn get_deadline_ms(&self, latest_time: AgreedTime) -> u64 {
+        latest_time.get_deadline_ms(self.first_open_period.max(self.first_promised_period))
     }
 
     fn close_periods_before(&mut self, period: u32) {
@@ -156,15 +147,20 @@ impl Subscription {
 
     /// Applies a download whose every record up to a fresh head is stored.
     fn record_check(&mut self, scope: &DownloadScope, schedule: &Schedule, end: &DownloadEnd) {
-        let time_ms = end.time_ms.min(schedule.get_period_end_ms(scope.last_period));
+        let header = end.checkpoint.get_header();
+        let delivery_time_ms = header.get_delivery_time_ms();
+        let time_ms = delivery_time_ms.min(schedule.get_period_end_ms(scope.last_period));
         self.checked_time_ms = self.checked_time_ms.max(Some(time_ms));
-        self.due_time_ms = Some(scope.get_due_time_ms(end.time_ms));
+        self.due_time_ms = Some(scope.get_due_time_ms(header.time_ms));
         self.is_unfinished = false;
-        for period in end.logs.iter().map(|range| range.log.period) {
-            if period == self.first_open_period
-                && end.time_ms > schedule.get_closing_time_ms(period)
-            {
-                self.close_periods_before(period + 1);
+        for periods in header.list_periods(schedule).windows(2) {
+            let (period, next_period) = (periods[0], periods[1]);
+            let is_finished = period == self.first_open_period
+                && end.logs.iter().any(|range| range.log.period == period)
+                && delivery_time_ms > schedule.get_closing_time_ms(period);
+            // The periods between the two lay within an outage, and are empty.
+            if is_finished || (period + 1..next_period).contains(&self.first_open_period) {
+                self.close_periods_before(next_period);
             }
         }
     }
@@ -242,7 +238,7 @@ impl Transaction<'_> {
     /// Returns the first period that the servers retained at the latest checkpoint, or 0 without one.
     pub(crate) fn get_first_retained_period(&self) -> StorageResult<u32> {
         let time = self.get_agreed_time()?;
-        Ok(time.map_or(0, |time| *time.schedule.get_retained_periods(time.time_ms).start()))
+        Ok(time.map_or(0, |time| time.get_first_period()))
     }
 
     /// Applies the time of a verified checkpoint. `skipped_period` carries the first retained period from one
@@ -255,7 +251,7 @@ impl Transaction<'_> {
         if self.get_agreed_time()?.is_none_or(|latest| latest.time_ms < time.time_ms) {
             self.put(&time)?;
         }
-        let period = *time.schedule.get_retained_periods(time.time_ms).start();
+        let period = time.get_first_period();
         if *skipped_period < Some(period) {
             *skipped_period = Some(period);
             self.skip_deleted_periods(&time.schedule, period)?;
@@ -300,7 +296,7 @@ impl Transaction<'_> {
                 && self.get::<Identity>(&())?.is_some_and(|it| it.last_period > scope.last_period);
             fresh_end = fresh_end.filter(|end| {
                 end.logs.iter().all(|range| subscription.has_stored(range))
-                    && !(is_renewed && schedule.get_period(end.time_ms) > scope.last_period)
+                    && !(is_renewed && schedule.get_period(end.get_time_ms()) > scope.last_period)
             });
             match fresh_end {
                 Some(end) => subscription.record_check(scope, schedule, end),
@@ -328,8 +324,8 @@ impl Transaction<'_> {
 
     /// Erases the keys that can no longer decrypt anything new. The queue must be empty.
     pub(crate) fn erase_unneeded_keys(&self) -> StorageResult<()> {
-        if let Some(AgreedTime { schedule, time_ms }) = self.get_agreed_time()? {
-            let first_retained_period = *schedule.get_retained_periods(time_ms).start();
+        if let Some(time) = self.get_agreed_time()? {
+            let first_retained_period = time.get_first_period();
             self.erase_keys_before(first_retained_period)?;
             self.erase_devices_before(first_retained_period)?;
             self.erase_scans_before(first_retained_period)?;

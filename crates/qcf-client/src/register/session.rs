@@ -1,6 +1,11 @@
 //! A registration within one epoch: a certificate from the tokens, the notice, and the keys.
 
-use std::{collections::BTreeSet, convert::Infallible, future::pending, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    future::pending,
+    sync::Arc,
+};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -10,6 +15,7 @@ use qcf_crypto::{
 };
 use qcf_protocol::{
     Network, ServerIndex,
+    archive::ARCHIVE_FLAG,
     registration::{Claim, PostedNotice, ShareRequest, to_seconds},
     roster::get_fault_limit,
 };
@@ -150,22 +156,29 @@ impl<'a> Session<'a> {
         mut tokens: Answers<multisig::Signature>,
         shares: Answers<Vec<u8>>,
     ) -> Result<Option<Registered>, RegisterError> {
-        let (posted, verifier) =
-            tokio::join!(self.obtain_notice(&mut tokens), self.create_share_verifier());
-        let Some(PostedNotice { notice, receipt: notice_receipt, .. }) = posted? else {
-            return Ok(None);
-        };
+        let claim_tables = self.claim.list_tables(&self.network);
+        let (posted, mut verifier) = tokio::join!(
+            self.obtain_notice(&mut tokens),
+            self.create_share_verifier(&claim_tables)
+        );
+        let Some(posted) = posted? else { return Ok(None) };
+        let tables = posted.list_key_tables(&self.claim, &self.network);
+        if tables != claim_tables {
+            verifier = self.create_share_verifier(&tables).await;
+        }
+        let PostedNotice { notice, receipt: notice_receipt, .. } = posted;
         let (keys, certificate, valid_share_count) = self.collect_keys(verifier?, shares).await?;
         // The certificate did not need these, but their senders are named all the same.
         let late_tokens = std::iter::from_fn(|| tokens.try_recv().ok()).collect();
         self.verify_tokens(late_tokens, Claim::encode_token_message).await?;
-        let mut keys = keys.into_iter();
+        let mut keys = BTreeMap::from_iter(tables.into_iter().zip(keys));
+        let archive_keys = keys.split_off(&ARCHIVE_FLAG);
         let credential = Credential {
             address: self.claim.address.clone(),
             device_key: self.state.borrow().attempt.get_device_key(),
             certificate,
-            keys: self.claim.get_periods(&self.network).zip(&mut keys).collect(),
-            archive_keys: self.claim.list_archives(&self.network).zip(keys).collect(),
+            keys,
+            archive_keys,
         };
         let rejected_servers = self.state.borrow().get_progress().rejected_servers;
         Ok(Some(Registered {

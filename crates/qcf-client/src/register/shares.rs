@@ -21,9 +21,12 @@ use super::{
 use crate::blocking::run_blocking;
 
 impl Session<'_> {
-    pub async fn create_share_verifier(&self) -> Result<Arc<ShareVerifier>, VerifyError> {
+    pub async fn create_share_verifier(
+        &self,
+        tables: &[u32],
+    ) -> Result<Arc<ShareVerifier>, VerifyError> {
         let network = self.network.clone();
-        let identities = self.claim.encode_identities(&network);
+        let identities = self.claim.encode_table_identities(&network, tables);
         run_blocking(move || {
             let polynomial = PublicPolynomial::decode(&network.get_config().roster.polynomial)?;
             Ok(Arc::new(ShareVerifier::new(polynomial, &identities, &mut rand::rng())))

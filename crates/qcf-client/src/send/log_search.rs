@@ -1,7 +1,7 @@
 //! Searching a recipient's mailbox for a record that has no receipt, at the user's command.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::Digest;
+use qcf_protocol::{Digest, Header};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -89,24 +89,25 @@ impl Client {
         // It names no mailbox, and tells which searches would show one in vain.
         let get_checkpoint =
             async { Ok::<_, Error>(self.core.start_operation().get_fresh_checkpoint().await?) };
-        let time_ms = self.store_transitions_during(get_checkpoint).await?.get_time_ms();
+        let fresh = self.store_transitions_during(get_checkpoint).await?;
+        let header = fresh.get_mailbox_heads().checkpoint.get_header();
         let mut results = Vec::new();
         for entry in entries {
-            results.push((entry.get_id(), self.search_entry(&entry, time_ms, deadline).await?));
+            results.push((entry.get_id(), self.search_entry(&entry, header, deadline).await?));
         }
         Ok(results)
     }
 
-    /// `time_ms` is an agreed time that has passed.
+    /// `header` is that of a verified checkpoint.
     async fn search_entry(
         &self,
         entry: &OutboxEntry,
-        time_ms: u64,
+        header: &Header,
         deadline: Instant,
     ) -> Result<SearchResult, Error> {
         let schedule = *self.core.get_network().get_schedule();
-        let periods = schedule.get_retained_periods(time_ms);
-        let outcome = if entry.get_log().period < *periods.start() {
+        let time_ms = header.time_ms;
+        let outcome = if entry.get_log().period < header.get_first_period(&schedule) {
             Some(Outcome::Unresolvable)
         } else if entry.status.get_pending_receipt().is_some_and(|it| time_ms < it.due_ms) {
             return Ok(SearchResult::NotDue);

@@ -154,19 +154,22 @@ impl Proposal {
             self.parameters.has_server_mixing || !network.get_config().parameters.has_server_mixing,
             MixingError::MixesAfterServerMixing,
         )?;
-        let is_changed = |&period: &u32| {
-            let (old, new) = (
-                network.get_config().parameters.get_layout(period),
-                self.parameters.get_layout(period),
-            );
-            (old.mailbox_bits, &old.desks) != (new.mailbox_bits, &new.desks)
-        };
+        let is_changed = |&period: &u32| self.changes_layout(network, period);
         let schedule = network.get_schedule();
         let last_period = schedule.get_period(network.get_offer_horizon_ms(time_ms));
         match (*schedule.get_retained_periods(time_ms).start()..=last_period).find(is_changed) {
             Some(period) => Err(ChangeError::PeriodStarted { period }.into()),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether `period` would map addresses to other mailboxes than it does in `network`.
+    pub fn changes_layout(&self, network: &Network, period: u32) -> bool {
+        let (old, new) = (
+            network.get_config().parameters.get_layout(period),
+            self.parameters.get_layout(period),
+        );
+        (old.mailbox_bits, &old.desks) != (new.mailbox_bits, &new.desks)
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
     FormatError, FreshnessProof, Heads, LogId, MailboxQuery, Nonce, Record, Rejection,
     codec::{check_size, to_malformed},
     constants::{CURSOR_ALIGNMENT, PROTOCOL_VERSION, RECORD_SIZE, RESPONSE_SIZE},
+    delay::{MAX_PERIOD_COUNT, MAX_SCHEDULED_PERIOD_COUNT},
     message::{decode_padded, encode_padded},
 };
 
@@ -26,14 +27,15 @@ pub const CHUNK_RECORD_COUNT: u64 = CURSOR_ALIGNMENT;
 /// The chunks of one stream span this many positions at most: 672 kB, which a relay can hold, so
 /// that a server never sees the pace of the client's link.
 pub const MAX_STREAM_RECORD_COUNT: u64 = 2048;
-/// The chunks of records; two checkpoints, each with an index for 3 periods; and a rejection.
+/// The chunks of records; two checkpoints, each with an index for every period; and a rejection.
 pub const MAX_STREAM_CHUNK_COUNT: usize =
-    (MAX_STREAM_RECORD_COUNT / CHUNK_RECORD_COUNT) as usize + 2 * (1 + 3) + 1;
+    (MAX_STREAM_RECORD_COUNT / CHUNK_RECORD_COUNT) as usize + 2 * (1 + MAX_PERIOD_COUNT) + 1;
 /// The padded size of [`ReadChunk::Records`], which is the largest chunk: the version, the variant,
 /// the count and the records.
 pub const MAX_CHUNK_SIZE: usize = 1 + 1 + 4 + CHUNK_RECORD_COUNT as usize * RECORD_SIZE;
 /// The encoded chunks of one stream have no more bytes.
-pub const MAX_STREAM_SIZE: usize = MAX_STREAM_CHUNK_COUNT * MAX_CHUNK_SIZE;
+pub const MAX_STREAM_SIZE: usize = (MAX_STREAM_CHUNK_COUNT - 2 * MAX_PERIOD_COUNT) * MAX_CHUNK_SIZE
+    + 2 * MAX_PERIOD_COUNT * INDEX_SIZE;
 /// The padded size of [`ReadChunk::Index`]: 64 roots, with their proof in a log of 2^36 records.
 pub const INDEX_SIZE: usize = 4096;
 
@@ -128,7 +130,12 @@ impl ReadChunk {
         match self {
             Self::Records(_) => MAX_CHUNK_SIZE,
             Self::Index(_) => INDEX_SIZE,
-            Self::Heads { .. } | Self::Fresh(..) | Self::Rejected(_) => RESPONSE_SIZE,
+            // The paths' lengths depend on the mailbox, so the size must not follow them.
+            Self::Heads { heads, .. } | Self::Fresh(heads, _) => {
+                let period_count = heads.proofs.len().clamp(1, MAX_PERIOD_COUNT);
+                RESPONSE_SIZE * period_count.div_ceil(MAX_SCHEDULED_PERIOD_COUNT)
+            }
+            Self::Rejected(_) => RESPONSE_SIZE,
         }
     }
 }

@@ -38,7 +38,7 @@ impl Claim {
         network.get_schedule().get_period(u64::from(self.time_s) * 1000)
     }
 
-    /// Returns the periods whose keys this claim earns: every one that the servers retain at its
+    /// Returns the periods whose keys this claim earns: every one that the schedule retains at its
     /// time, and the future ones.
     pub fn get_periods(&self, network: &Network) -> RangeInclusive<u32> {
         let retained = network.get_schedule().get_retained_periods(u64::from(self.time_s) * 1000);
@@ -52,10 +52,18 @@ impl Claim {
         list_archives(first_period, last_period)
     }
 
-    /// Returns the IBE identity of each of [`Self::get_periods`], and then of [`Self::list_archives`].
+    /// Returns [`Self::get_periods`], and then [`Self::list_archives`].
+    pub fn list_tables(&self, network: &Network) -> Vec<u32> {
+        self.get_periods(network).chain(self.list_archives(network)).collect()
+    }
+
+    /// Returns the IBE identity of each of [`Self::list_tables`].
     pub fn encode_identities(&self, network: &Network) -> Vec<Vec<u8>> {
-        let periods = self.get_periods(network).chain(self.list_archives(network));
-        periods.map(|period| network.encode_identity(period, &self.address)).collect()
+        self.encode_table_identities(network, &self.list_tables(network))
+    }
+
+    pub fn encode_table_identities(&self, network: &Network, tables: &[u32]) -> Vec<Vec<u8>> {
+        tables.iter().map(|&table| network.encode_identity(table, &self.address)).collect()
     }
 
     /// Returns the value that a registration email names and that every challenge code covers.

@@ -140,6 +140,15 @@ impl Notice {
 }
 
 impl PostedNotice {
+    /// Returns the periods and archives whose keys `claim` earns with this notice: its own, and then the
+    /// others that the receipt's checkpoint retains beyond the schedule.
+    pub fn list_key_tables(&self, claim: &Claim, network: &Network) -> Vec<u32> {
+        let claim_tables = claim.list_tables(network);
+        let extended_tables = self.receipt.checkpoint.header.get_extended_tables().iter();
+        let other_tables = extended_tables.filter(|table| !claim_tables.contains(table));
+        claim_tables.iter().chain(other_tables).copied().collect()
+    }
+
     /// Returns whether the notice no longer earns shares at `now_s`.
     ///
     /// The age follows from the record, since any later checkpoint also yields a receipt for it.

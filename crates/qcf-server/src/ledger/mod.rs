@@ -12,6 +12,8 @@ pub mod mixing;
 #[cfg(test)]
 mod pass_tests;
 mod record_index;
+#[cfg(test)]
+mod retention_tests;
 mod summary;
 #[cfg(test)]
 mod tests;

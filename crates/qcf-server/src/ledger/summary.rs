@@ -17,7 +17,7 @@ use super::{Control, Ledger, Mailbox, PeriodState};
 /// Holds the dealings and keys of the largest roster. With the next limit, it keeps a peer's summary
 /// from costing more to decode than an honest one.
 const MAX_CONTROL_SIZE: usize = 4 << 20;
-/// Three periods with their manifests, two archives, and tables of envelopes: one for each unfinished
+/// The periods with their manifests, the archives, and tables of envelopes: one for each unfinished
 /// batch at most, and a few recent ones.
 const MAX_TABLE_COUNT: usize = 512;
 
@@ -113,8 +113,8 @@ impl Summary {
     /// Returns the table of each list of `heads`.
     pub fn list_tables<'a>(&'a self, network: &Network) -> impl Iterator<Item = u32> + use<'a> {
         let header = &self.checkpoint.header;
-        let periods =
-            network.get_schedule().list_tables(header.time_ms).take(header.period_roots.len());
+        let periods = header.list_tables(network.get_schedule());
+        let periods = periods.into_iter().take(header.period_roots.len());
         periods.chain(self.list_mixing_tables().map(|(&table, _)| table))
     }
 

@@ -30,7 +30,9 @@ pub(super) fn release_shares(
     })?;
 
     let master_share = load_master_share(&context.keys)?;
-    let mut shares = master_share.issue_key_shares(&claim.encode_identities(network));
+    let tables = request.notice.list_key_tables(claim, network);
+    let mut shares =
+        master_share.issue_key_shares(&claim.encode_table_identities(network, &tables));
     shares.extend(context.keys.signing_key.sign(&claim.encode_sender_message(network)).0);
     let info = ShareRequest::encode_sealing_info(network, claim, context.index);
     let sealed = request.sealing_key.seal(&info, &shares, &mut rand::rng());

@@ -64,7 +64,7 @@ fn add_own_devices(transaction: &Transaction) -> StorageResult<()> {
 /// Earlier versions closed a period at its last expiry. Servers that are upgraded before its closing
 /// time still add the groups of its last slots.
 fn reopen_period(transaction: &Transaction) -> StorageResult<()> {
-    let Some(AgreedTime { schedule, time_ms }) = transaction.get_agreed_time()? else {
+    let Some(AgreedTime { schedule, time_ms, .. }) = transaction.get_agreed_time()? else {
         return Ok(());
     };
     let period = schedule.get_period(time_ms).checked_sub(1);

@@ -78,7 +78,7 @@ impl Assembler {
             None => mailbox_heads,
         };
         // An old head may show a period that the servers have deleted since.
-        let first_period = *self.schedule.get_retained_periods(best_heads.get_time_ms()).start();
+        let first_period = best_heads.checkpoint.get_header().get_first_period(&self.schedule);
         self.best_heads = Some(best_heads);
         for (_, deleted) in self.logs.extract_if(.., |log, _| is_deleted(log.period, first_period))
         {

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use qcf_protocol::{Digest, MailboxSelector};
+use qcf_protocol::{Digest, MailboxSelector, VerifiedCheckpoint};
 
 use super::Freshness;
 use crate::core::{Operation, RoundTrips, TimeoutError};
@@ -10,9 +10,9 @@ use crate::core::{Operation, RoundTrips, TimeoutError};
 const HEAD_HEDGE_DELAY: RoundTrips = RoundTrips(3);
 
 impl Operation {
-    /// Returns the time of a fresh checkpoint, or without a quorum that of a stale one. Fails only if
+    /// Returns a fresh checkpoint, or without a quorum a stale one. Fails only if
     /// no server shows a checkpoint.
-    pub async fn fetch_time_ms(&self) -> Result<(u64, Freshness), TimeoutError> {
+    pub async fn fetch_checkpoint(&self) -> Result<(VerifiedCheckpoint, Freshness), TimeoutError> {
         let (start, selector) = (self.start_stopwatch(), create_random_selector());
         let fetch_stale_heads = async {
             self.wait_for_expiry(start, || self.get_timeout() / 2).await;
@@ -26,8 +26,8 @@ impl Operation {
             stale = fetch_stale_heads => (fetch_fresh.await, stale.ok()),
         };
         match (fresh, stale) {
-            (Ok(checkpoint), _) => Ok((checkpoint.get_time_ms(), Freshness::Fresh)),
-            (Err(_), Some((_, heads))) => Ok((heads.get_time_ms(), Freshness::Stale)),
+            (Ok(fresh), _) => Ok((fresh.get_mailbox_heads().checkpoint.clone(), Freshness::Fresh)),
+            (Err(_), Some((_, heads))) => Ok((heads.checkpoint, Freshness::Stale)),
             (Err(error), None) => Err(error),
         }
     }

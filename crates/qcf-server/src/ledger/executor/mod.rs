@@ -178,18 +178,22 @@ impl<'a> Executor<'a> {
             };
             parent.get_period(period).cloned().unwrap_or_else(create_state)
         };
-        let tables = network.get_schedule().list_tables(time_ms);
-        let has_table = |period: &u32| !(is_archive(*period) && config.parameters.is_legacy());
-        let mixing_tables = parent.periods.iter().filter(|state| !state.holds_mailboxes()).cloned();
-        let periods = tables.filter(has_table).map(get_state).chain(mixing_tables).collect();
         let mut ledger = Ledger {
             epoch: config.epoch,
             view,
             height: parent.height + 1,
             time_ms,
-            periods,
             ..parent.clone()
         };
+        let mut tables = BTreeSet::from_iter(network.get_schedule().list_tables(time_ms));
+        if config.parameters.has_server_mixing {
+            let mixing = ledger.control.mixing.get_or_insert_default();
+            tables.extend(mixing.extend_retention(network.get_schedule(), parent, time_ms));
+        }
+        let has_table = |period: &u32| !(is_archive(*period) && config.parameters.is_legacy());
+        let mixing_tables = parent.periods.iter().filter(|state| !state.holds_mailboxes()).cloned();
+        ledger.periods =
+            tables.into_iter().filter(has_table).map(get_state).chain(mixing_tables).collect();
         let schedule = LeaderSchedule {
             seed: parent.config_digest,
             server_count: config.roster.members.len(),
@@ -401,6 +405,7 @@ impl<'a> Executor<'a> {
             period_roots: (ledger.periods.iter().filter(|state| state.holds_mailboxes()))
                 .map(|state| state.table.get_root())
                 .collect(),
+            delay: ledger.create_delay(self.network.get_schedule()),
         };
         Ok((header, next_config))
     }

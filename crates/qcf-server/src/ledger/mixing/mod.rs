@@ -7,6 +7,7 @@ mod batch;
 mod hashed;
 mod keys;
 mod proofs;
+mod retention;
 mod rules;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,7 @@ pub struct MixingState {
     pub batches: BTreeMap<BatchId, Batch>,
     last_finished_batch: Option<BatchId>,
     late_append: Option<LateAppend>,
+    deletion_times: retention::DeletionTimes,
     /// The root of each table of envelopes or manifests.
     pub(super) tables: BTreeMap<u32, Digest>,
 }
@@ -66,9 +68,6 @@ impl MixingState {
         for batch in self.batches.values_mut().filter(|batch| batch.slot.end_ms <= time_ms) {
             batch.closing_ms.get_or_insert(time_ms);
         }
-        // No log can take their records.
-        let first_period = *network.get_schedule().get_retained_periods(time_ms).start();
-        self.batches.retain(|_, batch| batch.slot.period >= first_period);
         let cutoff_ms = network
             .get_schedule()
             .get_expiry_cutoff_ms(time_ms)
@@ -100,10 +99,25 @@ impl MixingState {
 
     /// `control_digest` covers the rest of the control state.
     pub(super) fn create_view(&self, control_digest: Digest) -> MixingView {
-        let Self { beacons, current_slot, keys, batches, last_finished_batch, late_append, tables } =
-            self;
-        let server_state =
-            (control_digest, beacons, current_slot, batches, last_finished_batch, late_append);
+        let Self {
+            beacons,
+            current_slot,
+            keys,
+            batches,
+            last_finished_batch,
+            late_append,
+            deletion_times,
+            tables,
+        } = self;
+        let server_state = (
+            control_digest,
+            beacons,
+            current_slot,
+            batches,
+            last_finished_batch,
+            late_append,
+            deletion_times,
+        );
         let announce_key = |key: &MixingKey| KeyAnnouncement {
             number: key.number,
             first_slot: key.first_slot,

@@ -35,8 +35,9 @@ pub const MAX_PENDING_GROUP_COUNT: usize = 8;
 pub const MAX_PENDING_TRANSACTIONS_SIZE: usize = 400 << 10;
 /// The sum of all origins' quotas in any roster.
 pub const MAX_COMPACT_SUBMISSION_COUNT: usize = MAX_SERVER_COUNT;
-/// A header with the roots of three periods and two archives has 357 bytes.
-pub const MAX_HEADER_SIZE: usize = 512;
+/// A header with the roots of three periods and two archives has 357 bytes. Six extended periods
+/// have 14 archives at most, which makes 1,098.
+pub const MAX_HEADER_SIZE: usize = 1152;
 /// The blocks in one response: more than a server keeps in memory.
 pub const MAX_RESPONSE_BLOCK_COUNT: usize = 128;
 const MAX_HELD_VOTE_COUNT: usize = 8;

@@ -162,9 +162,9 @@ impl Disk {
         network: &Network,
         checkpoint: &Checkpoint,
     ) -> anyhow::Result<()> {
-        let periods = network.get_schedule().get_retained_periods(checkpoint.header.time_ms);
-        if self.store.delete_periods(*periods.start())? {
-            tracing::info!(first_period = periods.start(), "deleted the expired periods");
+        let first_period = checkpoint.header.get_first_period(network.get_schedule());
+        if self.store.delete_periods(first_period)? {
+            tracing::info!(first_period, "deleted the expired periods");
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The real client sends through real replicas that mix.
 
 mod lying_servers;
+mod outages;
 mod outcomes;
 mod receipts;
 mod threads;

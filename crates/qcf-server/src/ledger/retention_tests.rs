@@ -1,0 +1,88 @@
+//! Which periods the blocks retain around an outage, once the servers mix.
+
+use qcf_protocol::{
+    Header, Parameters, Schedule, SlotSettings,
+    archive::get_archive,
+    codec::encode,
+    delay::{MAX_EXTENDED_PERIOD_COUNT, MAX_PERIOD_COUNT},
+    testing::START_MS,
+};
+
+use super::{Summary, tests::TestChain};
+use crate::replica::messages::MAX_HEADER_SIZE;
+
+const MINUTE_MS: u64 = 60_000;
+const PERIOD_MS: u64 = 60 * MINUTE_MS;
+const SCHEDULE: Schedule = Schedule { start_ms: START_MS, period_ms: PERIOD_MS };
+
+/// Returns a chain that has had a block each minute for `minute_count` minutes.
+fn create_chain(minute_count: u64) -> TestChain {
+    let parameters = Parameters::new(2).with_server_mixing(SlotSettings::LOCAL);
+    let mut chain = TestChain::with_parameters(parameters);
+    run_for_minutes(&mut chain, minute_count);
+    chain
+}
+
+fn append_block_after(chain: &mut TestChain, duration_ms: u64) -> Header {
+    let time_ms = chain.ledger.time_ms + duration_ms;
+    let header = chain.append_block(time_ms, &[]).unwrap().block.header.clone();
+    let tables = chain.ledger.list_periods().chain(chain.ledger.list_tables(true));
+    assert_eq!(header.list_tables(&SCHEDULE), Vec::from_iter(tables));
+    header
+}
+
+fn run_for_minutes(chain: &mut TestChain, minute_count: u64) -> Header {
+    (0..minute_count).map(|_| append_block_after(chain, MINUTE_MS)).last().unwrap()
+}
+
+#[test]
+fn without_an_outage_every_header_follows_the_schedule() {
+    let mut chain = create_chain(1);
+    for _ in 0..40 {
+        assert_eq!(append_block_after(&mut chain, 7 * MINUTE_MS).delay, None);
+    }
+    for period in 0..3 {
+        let time_ms = SCHEDULE.get_deletion_time_ms(period);
+        let first_periods =
+            [time_ms - 1, time_ms].map(|it| *SCHEDULE.get_retained_periods(it).start());
+        assert_eq!(first_periods, [period, period + 1]);
+    }
+}
+
+#[test]
+fn an_outage_uses_up_no_retention() {
+    // Period 0 has 43 minutes left.
+    let mut chain = create_chain(80);
+    let header = append_block_after(&mut chain, 100 * PERIOD_MS);
+    assert_eq!(header.list_periods(&SCHEDULE), [0, 1, 100, 101]);
+    assert_eq!(header.get_extended_tables(), [0, 1, get_archive(0)]);
+    assert_eq!(
+        header.delay.as_ref().unwrap().deletion_time_ms,
+        header.time_ms + 43 * MINUTE_MS + 1
+    );
+
+    let network = &chain.test.network;
+    let summary = Summary::new(&chain.test.certify(header), &chain.ledger);
+    summary.verify(network).unwrap();
+    chain.ledger = summary.restore_ledger(network, &chain.ledger.list_peaks()).unwrap().into();
+
+    assert_eq!(run_for_minutes(&mut chain, 43).list_periods(&SCHEDULE), [0, 1, 100, 101, 102]);
+    assert_eq!(run_for_minutes(&mut chain, 1).list_periods(&SCHEDULE), [1, 100, 101, 102]);
+    assert_eq!(run_for_minutes(&mut chain, 15).get_first_period(&SCHEDULE), 1);
+    assert_eq!(run_for_minutes(&mut chain, 1).delay, None);
+}
+
+#[test]
+fn repeated_outages_retain_a_bounded_number_of_tables() {
+    let mut chain = create_chain(1);
+    for _ in 0..20 {
+        // Each block has three periods and two archives, which no other has.
+        let period = SCHEDULE.get_period(chain.ledger.time_ms) / 8 * 8 + 32;
+        let duration_ms = SCHEDULE.get_period_start_ms(period) - chain.ledger.time_ms;
+        let header = append_block_after(&mut chain, duration_ms);
+        assert!(header.list_periods(&SCHEDULE).len() <= MAX_PERIOD_COUNT);
+        assert!(encode(&header).len() <= MAX_HEADER_SIZE);
+    }
+    assert_eq!(chain.ledger.list_periods().count(), MAX_EXTENDED_PERIOD_COUNT + 3);
+    assert_eq!(chain.ledger.list_tables(true).count(), 6);
+}
