@@ -34,6 +34,8 @@ pub enum InputError {
         "the note is too long: it has {size} bytes, and the limit is {MAX_NOTE_SIZE} bytes of UTF-8"
     )]
     NoteTooLong { size: usize },
+    #[error("the note needs several records, which only a network whose servers mix accepts")]
+    SeveralRecordsUnsupported,
     #[error(transparent)]
     NamedNoteTooLong(#[from] NoteTooLong),
     #[error("the address is not valid: {0}")]

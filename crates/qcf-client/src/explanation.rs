@@ -151,6 +151,9 @@ pub fn describe_refusal(refusal: &Refusal) -> &'static str {
         ) if cause.is_link_failure() => describe_link_failure(cause),
         Refusal::NotUploaded(MixError::NoQuorum(error)) => describe_outage(error),
         Refusal::NotInSlot => "The note did not reach the servers in time.",
+        Refusal::BatchAbandoned => {
+            "Too many servers lost their keys, so the operators gave up the notes of that time."
+        }
         Refusal::NoOffer(OfferError::NoMix) => {
             "The network takes no notes until its operators add a mix."
         }
@@ -202,7 +205,7 @@ fn describe_saved(backup_status: Option<BackupStatus>, network: &Network) -> Str
             " Your codename may not restore it: its backup has no receipt."
         }
         Some(BackupStatus::Accepted) => " The receipt of its codename backup has not come yet.",
-        Some(BackupStatus::Saved) | None => "",
+        Some(BackupStatus::Agreed | BackupStatus::Saved) | None => "",
     };
     format!(
         "The servers keep it for {} or more. That does not say whether anyone reads it.{caveat}",

@@ -96,7 +96,7 @@ pub struct OutboxEntry {
     pub is_accepted: bool,
     /// Present for an unknown outcome, unless only `search_unknown_records` can resolve it.
     pub receipt_due_ms: Option<u64>,
-    /// Whether its codename backup has a receipt. Absent if it needs none.
+    /// Whether a quorum of servers has its codename backup. Absent if it needs none.
     #[uniffi(default = None)]
     pub is_backed_up: Option<bool>,
     /// Whether it is signed with the profile's address. Absent if `note` is.
@@ -287,7 +287,7 @@ fn list_entries(profile: &Profile, network: &Network) -> Result<Vec<OutboxEntry>
             outcome: (&entry.status).into(),
             explanation: describe_entry(profile, &entry, network)?,
             is_accepted: entry.status.is_accepted_with(backup_status),
-            is_backed_up: backup_status.map(|status| status == BackupStatus::Saved),
+            is_backed_up: backup_status.map(BackupStatus::is_agreed),
             receipt_due_ms: entry.status.get_pending_receipt().map(|pending| pending.due_ms),
             address: entry.address.as_ref().map(format_address),
             session_key: entry.session_key.map(convert_key),

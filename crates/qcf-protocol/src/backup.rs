@@ -35,6 +35,9 @@ pub struct RequestBackup {
     /// A record holds its first 168 bytes.
     #[borsh(skip)]
     pub note: String,
+    /// Whether the request is accepted if this backup is: before it, or in the same submission.
+    #[borsh(skip)]
+    pub is_accepted: bool,
 }
 
 impl BackupKey {
@@ -66,7 +69,8 @@ impl BackupKey {
         let mut body = plaintext.get_body();
         let mut backup = RequestBackup::deserialize(&mut body).ok()?;
         body.read_to_string(&mut backup.note).ok()?;
-        (plaintext.get_kind() == RecordKind::Backup).then_some(backup)
+        backup.is_accepted = plaintext.get_kind() == RecordKind::AcceptedBackup;
+        (backup.is_accepted || plaintext.get_kind() == RecordKind::Backup).then_some(backup)
     }
 
     /// Returns the backup of a request that was never sent, which is the same on every device.
@@ -79,6 +83,7 @@ impl BackupKey {
             request_scalar: *Ephemeral::from_seed(&derive_value("qcf-v1-decoy-seed")).as_bytes(),
             token: ThreadToken(Default::default()),
             note: String::new(),
+            is_accepted: false,
         }
     }
 
@@ -90,7 +95,8 @@ impl BackupKey {
 impl RequestBackup {
     pub fn new(id: Digest, period: u32, key: &ReplyKey, token: ThreadToken, note: String) -> Self {
         let (request_scalar, expiry_s) = key.get_request_inputs();
-        Self { id, period, expiry_s, request_scalar: *request_scalar, token, note }
+        let request_scalar = *request_scalar;
+        Self { id, period, expiry_s, request_scalar, token, note, is_accepted: false }
     }
 
     /// Recomputes the key of the request to `recipient`, with the polling window of a request that
@@ -118,6 +124,7 @@ impl RequestBackup {
             false => (note, ""),
         };
         let body = Zeroizing::new([&fields, note.as_bytes(), mark.as_bytes()].concat());
-        Plaintext::new(RecordKind::Backup, &body).expect("the note was truncated to fit")
+        let kind = if self.is_accepted { RecordKind::AcceptedBackup } else { RecordKind::Backup };
+        Plaintext::new(kind, &body).expect("the note was truncated to fit")
     }
 }

@@ -281,12 +281,9 @@ impl VerifiedPage {
     /// Returns a receipt for `record` if this page holds it.
     pub fn find_receipt(&self, record: &Record) -> Option<ReceiptProof> {
         let position = self.start + self.records.iter().position(|held| held == record)? as u64;
-        let proof = match &self.proof {
-            PageProof::Path(_, proof) => proof,
-            PageProof::Index(index) => &index.prove_chunk(self.start),
-        };
         let head = self.get_head();
-        let tree = PartialTree::new(head.get_length(), self.start, &self.leaves, proof).ok()?;
+        let path = self.to_path();
+        let tree = PartialTree::new(head.get_length(), self.start, &self.leaves, &path).ok()?;
         Some(ReceiptProof {
             checkpoint: head.checkpoint.get_checkpoint().clone(),
             log: head.log,
@@ -295,5 +292,18 @@ impl VerifiedPage {
             record: *record,
             path: tree.prove_leaf(position),
         })
+    }
+
+    /// Returns the first position and the page that [`VerifiedHead::verify_page`] takes, with the
+    /// records that [`Self::skip_to`] has skipped.
+    pub fn to_page(&self) -> (u64, Page) {
+        (self.start, Page { proof: self.to_path(), records: self.records.clone() })
+    }
+
+    fn to_path(&self) -> Vec<Digest> {
+        match &self.proof {
+            PageProof::Path(_, path) => path.clone(),
+            PageProof::Index(index) => index.prove_chunk(self.start),
+        }
     }
 }

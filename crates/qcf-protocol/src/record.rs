@@ -59,6 +59,8 @@ pub enum RecordKind {
     Notice = 4,
     FollowUp = 5,
     Backup = 6,
+    /// A backup whose request a quorum of servers has accepted.
+    AcceptedBackup = 7,
 }
 
 /// The content of a record: a kind and a body of at most [`MAX_NOTE_SIZE`] bytes.

@@ -12,7 +12,7 @@ use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{Address, Digest, Network, backup::BackupKey};
 use zeroize::ZeroizeOnDrop;
 
-pub(crate) use self::restore::RestoredRequest;
+pub(crate) use self::restore::{AcceptedRequest, RestoredRequest};
 #[cfg(test)]
 pub(crate) use self::scan::BackupScan;
 pub use self::{
@@ -61,8 +61,8 @@ impl StoredCodename {
 impl Client {
     /// Returns the profile's codename, and creates it at the first call. Uses no network.
     ///
-    /// From then on each anonymous request is followed by a backup record, at the price of a second
-    /// send. Call [`Self::back_up_requests`] for the earlier ones.
+    /// From then on each anonymous request leaves with a backup record, at the price of a second proof
+    /// of work. Call [`Self::back_up_requests`] for the earlier ones.
     pub async fn get_codename(&self) -> Result<Codename, Error> {
         let network = self.core.get_network();
         let stored = self.profile.run_blocking(move |profile| {

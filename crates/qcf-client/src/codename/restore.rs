@@ -61,6 +61,19 @@ pub(crate) struct RestoredRequest {
     pub time_ms: u64,
 }
 
+/// The id of a restored request whose backup shows that a quorum of servers has accepted it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct AcceptedRequest(Digest);
+
+impl Entry for AcceptedRequest {
+    const TABLE: &'static str = "accepted_request";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.0
+    }
+}
+
 impl Entry for RestoredRequest {
     const TABLE: &'static str = "restored_request";
     type Key = Digest;
@@ -194,6 +207,9 @@ impl Transaction<'_> {
     fn restore_request(&self, backup: &RequestBackup, recipient: &Address) -> StorageResult<()> {
         let id = backup.id;
         let time_ms = (u64::from(backup.expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
+        if backup.is_accepted {
+            self.put(&AcceptedRequest(id))?;
+        }
         self.put(&RestoredRequest { id, note: backup.note.clone(), time_ms })?;
         self.put(&SentRequest { id, address: recipient.clone(), token: backup.token.clone() })
     }

@@ -1,7 +1,11 @@
 //! The search of a mailbox for the backups of one codename and address. The profile keeps its
 //! progress, so each restore continues the last.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -35,6 +39,9 @@ pub(crate) struct BackupScan {
     backups: Vec<(RequestBackup, String)>,
     /// Whether it has dropped a backup for [`MAX_REQUEST_COUNT`].
     pub is_truncated: bool,
+    /// The requests of which any backup has [`RequestBackup::is_accepted`].
+    #[borsh(deserialize_with = "read_accepted_ids")]
+    accepted_ids: BTreeSet<Digest>,
 }
 
 /// How a call of [`Client::scan_backups`] ended.
@@ -62,6 +69,7 @@ impl BackupScan {
         let add_note = |(backup, note): &(RequestBackup, String)| {
             let mut backup = backup.clone();
             backup.note.clone_from(note);
+            backup.is_accepted = self.accepted_ids.contains(&backup.id);
             backup
         };
         self.backups.iter().map(add_note).collect()
@@ -71,6 +79,7 @@ impl BackupScan {
     fn add_page(&mut self, key: &BackupKey, page: &VerifiedPage) {
         let log = page.get_head().get_log();
         for backup in page.get_records().iter().filter_map(|it| key.open_backup(it, log)) {
+            self.accepted_ids.extend(backup.is_accepted.then_some(backup.id));
             if self.has_backup(&backup.id) {
                 continue;
             }
@@ -78,7 +87,7 @@ impl BackupScan {
             let note = backup.note.clone();
             self.backups.insert(offset, (backup, note));
             if self.backups.len() > MAX_REQUEST_COUNT {
-                self.backups.remove(0);
+                self.accepted_ids.remove(&self.backups.remove(0).0.id);
                 self.is_truncated = true;
             }
         }
@@ -115,6 +124,7 @@ impl Client {
             cursors: BTreeMap::new(),
             backups: Vec::new(),
             is_truncated: false,
+            accepted_ids: BTreeSet::new(),
         }));
         let (end_sender, end_receiver) = oneshot::channel::<()>();
         let download = async {
@@ -184,6 +194,11 @@ impl Client {
     }
 }
 
+/// A row of release 0.3 ends without them.
+fn read_accepted_ids(reader: &mut impl io::Read) -> io::Result<BTreeSet<Digest>> {
+    Ok(BTreeSet::deserialize_reader(reader).unwrap_or_default())
+}
+
 /// Returns whether [`Transaction::store_scan`] has left only the id and the times of `backup`.
 pub(super) fn is_redacted(backup: &RequestBackup) -> bool {
     qcf_profile::encode(&backup.token).iter().all(|byte| *byte == 0)
@@ -195,7 +210,7 @@ impl Transaction<'_> {
         for (backup, note) in &mut scan.backups {
             let has_entry = self.get::<OutboxEntry>(&backup.id)?.is_some();
             if has_entry && self.get::<OpenRequest>(&backup.id)?.is_none() {
-                let mut redacted = RequestBackup::deserialize_reader(&mut std::io::repeat(0))?;
+                let mut redacted = RequestBackup::deserialize_reader(&mut io::repeat(0))?;
                 (redacted.id, redacted.period, redacted.expiry_s) =
                     (backup.id, backup.period, backup.expiry_s);
                 (*backup, *note) = (redacted, String::new());

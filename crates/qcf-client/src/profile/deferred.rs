@@ -22,6 +22,7 @@ pub(super) enum DeferredChange {
         note: String,
         expected_version: Option<Digest>,
     },
+    MarkUploadRepeated(Digest),
 }
 
 impl Profile {
@@ -54,6 +55,12 @@ impl Profile {
             expected_version,
         })
     }
+
+    /// Records, without the lock, that the envelopes of record `id` are about to be uploaded again. The
+    /// sync of the directory also makes the commit that stored them durable, if a kill has cut it short.
+    pub(crate) fn defer_upload_repeat(&self, id: Digest) -> Result<(), ProfileError> {
+        self.storage.defer_change(&DeferredChange::MarkUploadRepeated(id))
+    }
 }
 
 impl DeferredChange {
@@ -66,6 +73,7 @@ impl DeferredChange {
                 transaction.save_waiting_send(&Draft { id, recipient, note }, expected_version)
             }
             Self::SetReportMarks(ids, mark) => transaction.set_report_marks(&ids, mark),
+            Self::MarkUploadRepeated(id) => transaction.mark_upload_repeated(&id),
         }
     }
 }

@@ -67,7 +67,7 @@ impl Schema for ProfileSchema {
             // Only the upgrade from format version 3 reads these.
             "inbox" | "read_mark" | "unreported" => None,
             "outbox" | "draft" | "sent_draft" | "expired_draft" | "latest_record"
-            | "draft_tombstone" | "sent_request" | "restored_request" => {
+            | "draft_tombstone" | "sent_request" | "restored_request" | "manifest_progress" => {
                 Some(BlockKind::PackedSent)
             }
             _ => Some(BlockKind::PackedState),

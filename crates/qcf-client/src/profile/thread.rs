@@ -12,7 +12,9 @@ use super::{
     message_store::{MessageSummary, get_thread_tag},
 };
 use crate::{
-    BackupStatus, OutboxEntry, Recipient, SendStatus, codename::RestoredRequest, send::SentDraft,
+    BackupStatus, OutboxEntry, Recipient, SendStatus,
+    codename::{AcceptedRequest, RestoredRequest},
+    send::SentDraft,
 };
 
 /// One step of a thread.
@@ -36,6 +38,8 @@ pub struct SentNote {
     pub time_ms: Option<u64>,
     /// `None` for a request that was restored from a codename.
     pub status: Option<SendStatus>,
+    /// Whether a quorum of servers is known to have it. For a restored request, its backup tells.
+    pub is_agreed: bool,
     /// That of [`Profile::get_backup_status`].
     pub backup_status: Option<BackupStatus>,
 }
@@ -214,6 +218,7 @@ impl Transaction<'_> {
                 address,
                 note: sent.draft.note,
                 time_ms,
+                is_agreed: status.is_agreed(),
                 status: Some(status),
                 backup_status: self.get_backup_status(&id)?,
             };
@@ -236,6 +241,7 @@ impl Transaction<'_> {
                     note,
                     time_ms: Some(time_ms),
                     status: None,
+                    is_agreed: self.get::<AcceptedRequest>(&id)?.is_some(),
                     backup_status: self.get_backup_status(&id)?,
                 });
             }

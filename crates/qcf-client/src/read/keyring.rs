@@ -126,7 +126,7 @@ impl Keyring {
             }
             // Anyone can encrypt to an address, but a real reply is sealed under its request's
             // secret.
-            RecordKind::Reply | RecordKind::Backup => return None,
+            RecordKind::Reply | RecordKind::Backup | RecordKind::AcceptedBackup => return None,
         };
         Some(Content::Request {
             note: decode_note(note),

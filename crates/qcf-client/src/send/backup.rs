@@ -1,21 +1,20 @@
-//! Sending the backup records of a codename, each in an envelope of its own.
+//! Sending the backup of a request that has left without one, as before the profile had a codename.
 //!
-//! A backup has no outbox entry: one without a receipt is sent again, and a restore ignores repeats.
+//! Such a backup has no outbox entry: one without a receipt is sent again, and a restore ignores repeats.
 
 use futures::future::join_all;
 use qcf_protocol::{
     Digest,
     backup::{BackupKey, RequestBackup},
 };
-use tokio::time::Instant;
 
 use super::{
-    BackupStatus, PendingReceipt, RecordBuilder, SendOptions, SendStatus,
+    BackupStatus, PendingReceipt, SendOptions, SendStatus,
     backup_status::PendingBackup,
-    content::SealedDraft,
     delivery::{Delivery, MAX_ENVELOPE_COUNT},
     outbox::PendingSend,
     path::prepare_envelope,
+    submission::SendContent,
 };
 use crate::{
     Client, Error, Outcome,
@@ -34,7 +33,7 @@ pub struct BackupReport {
     pub refusal: Option<Refusal>,
 }
 
-/// A backup whose envelope may have reached a mix.
+/// A backup whose envelope may have reached the network.
 pub(super) struct BackupUpload<'a> {
     /// The id of the backup's own record.
     id: Digest,
@@ -53,15 +52,17 @@ impl BackupReport {
 }
 
 impl Client {
-    /// Gets a receipt for the backup of each of
+    /// Gets a quorum's confirmation for the backup of each of
     /// [`Profile::list_missing_backups`](crate::Profile::list_missing_backups), and returns the
-    /// requests that are still on that list. It waits for a backup that a mix has, and sends another if
-    /// there is none or that gets no receipt.
+    /// requests that are still on that list. It waits for a backup that may be on its way, and sends
+    /// another if there is none or that gets no receipt.
     ///
     /// It also finishes the uploads of
     /// [`Profile::list_unconfirmed_requests`](crate::Profile::list_unconfirmed_requests), and waits for
     /// their receipts. [`Profile::list_unfinished_sends`](crate::Profile::list_unfinished_sends) then tells
     /// whether the profile may be wiped.
+    ///
+    /// It waits for the delivery of what a quorum has accepted only if its slot [is short](PendingReceipt::has_short_slot).
     pub async fn back_up_requests(&self) -> Result<Vec<Digest>, Error> {
         Ok(self.back_up_requests_with_report().await?.missing_ids)
     }
@@ -77,18 +78,23 @@ impl Client {
             let mut ids = self.profile.run_blocking(|it| it.list_missing_backups()).await?;
             let read_pending =
                 self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends()));
-            let mut accepted = read_pending.await?;
+            let mut awaited = read_pending.await?;
             let is_backup = |send: &PendingSend| send.id != send.entry_id;
-            accepted.retain(|send| match is_backup(send) {
+            awaited.retain(|send| match is_backup(send) {
+                _ if send.status.is_agreed() => {
+                    send.status.get_pending_receipt().is_some_and(PendingReceipt::has_short_slot)
+                }
                 true => send.status.is_accepted() && ids.contains(&send.entry_id),
-                // The entry may have stored an upload that it has not acknowledged.
+                // The network may have stored an upload that it has not acknowledged.
                 false => unconfirmed.iter().any(|entry| entry.get_id() == send.id),
             });
+            let has_backup =
+                |send: &&PendingSend| is_backup(send) || send.status.has_pending_backup();
             let is_accepted =
-                |id: &mut Digest| accepted.iter().any(|it| is_backup(it) && it.entry_id == *id);
+                |id: &mut Digest| awaited.iter().filter(has_backup).any(|it| it.entry_id == *id);
             let accepted_ids = Vec::from_iter(ids.extract_if(.., is_accepted));
             let finish_accepted = async {
-                match self.wait_for_receipts(&accepted).await? {
+                match self.wait_for_receipts(&awaited).await? {
                     None => self.send_backups(accepted_ids).await,
                     refusal => Ok(refusal),
                 }
@@ -101,7 +107,7 @@ impl Client {
         Ok(BackupReport { missing_ids, refusal })
     }
 
-    /// Seals envelopes until a mix acknowledges one. Fails if none has left the device, with
+    /// Seals envelopes until the network acknowledges one. Fails if none has left the device, with
     /// [`Refusal::Interrupted`] if the request has been deleted or closed meanwhile.
     pub(super) async fn upload_backup(
         &self,
@@ -132,6 +138,13 @@ impl Client {
                 profile.read(|transaction| match transaction.is_revertible(&id)? {
                     // The backup would hold a note that may yet be refused or cancelled as never sent.
                     true => Ok(None),
+                    false
+                        if transaction
+                            .get_backup_status(&id)?
+                            .is_some_and(BackupStatus::is_agreed) =>
+                    {
+                        Ok(None)
+                    }
                     false => transaction.find_missing_backup(&id, &network),
                 })
             });
@@ -145,6 +158,7 @@ impl Client {
                 }
             }
         }
+        uploads.retain(|it| it.get_status() != BackupStatus::Agreed || it.pending.has_short_slot());
         join_all(uploads.into_iter().map(BackupUpload::wait_for_receipt)).await;
         Ok(refusal)
     }
@@ -177,18 +191,12 @@ impl Client {
         (key, backup): &(BackupKey, RequestBackup),
     ) -> Result<BackupUpload<'_>, Refusal> {
         let mut delivery = self.start_backup_delivery(backup.id);
-        let create_record = |builder: RecordBuilder| {
-            let submission = builder.create_backup(key, backup);
-            Ok(SealedDraft { submission, request: None, session_key: None })
-        };
         let operation = self.core.start_operation();
-        let options = SendOptions::default();
-        let prepared =
-            prepare_envelope(&self.core, &operation, &options, None, create_record).await;
+        let (options, content) = (SendOptions::default(), SendContent::Backup(key, backup));
+        let prepared = prepare_envelope(&self.core, &operation, &options, content).await;
         let prepared = prepared.expect("a backup has no input that can be invalid")?;
         let id = prepared.sealed_draft.submission.compute_id();
         let stored = PendingBackup { id, request_id: backup.id, status: prepared.to_status() };
-        let commit_start = Instant::now();
         let is_open = self.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 match transaction.get::<OpenRequest>(&stored.request_id)? {
@@ -201,7 +209,7 @@ impl Client {
         if let Ok(false) = is_open.await {
             return Err(Refusal::Interrupted);
         }
-        let result = delivery.upload_envelope(operation, id, &prepared, commit_start).await;
+        let result = delivery.upload_envelope(operation, id, &prepared).await;
         if let Err(error) = &result
             && !error.was_sent
         {
@@ -223,14 +231,19 @@ impl BackupUpload<'_> {
         self.delivery.report.is_accepted
     }
 
-    /// Returns the state of the backup, and its traffic.
-    pub fn finish(self) -> (BackupStatus, Traffic) {
-        let status = match self.delivery.report.outcome {
+    pub fn get_status(&self) -> BackupStatus {
+        let report = &self.delivery.report;
+        match report.outcome {
             Outcome::Saved(_) => BackupStatus::Saved,
+            Outcome::Unknown(_) if report.acceptance_signers.is_some() => BackupStatus::Agreed,
             Outcome::Unknown(_) if self.is_accepted() => BackupStatus::Accepted,
             _ => BackupStatus::Missing,
-        };
-        (status, self.delivery.report.traffic)
+        }
+    }
+
+    /// Returns the state of the backup, and its traffic.
+    pub fn finish(self) -> (BackupStatus, Traffic) {
+        (self.get_status(), self.delivery.report.traffic)
     }
 
     pub async fn wait_for_receipt(mut self) -> Self {

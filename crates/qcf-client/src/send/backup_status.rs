@@ -8,21 +8,23 @@ use qcf_protocol::{
     reply::ReplyKey,
 };
 
-use super::{Draft, OutboxEntry, SendStatus, collection::OverdueRequests, status::SendEvent};
+use super::{Draft, OutboxEntry, SendStatus, status::SendEvent};
 use crate::{
     Mailbox, Profile, ProfileError, ProfileErrorKind,
-    codename::{RestoredRequest, SavedBackup},
+    codename::{AcceptedRequest, RestoredRequest, SavedBackup},
     profile::{Entry, OpenRequest, SentRequest, StorageResult, Transaction},
 };
 
 /// The state of the backup from which the profile's codename restores an open anonymous request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BackupStatus {
-    /// No mix has acknowledged a backup, or none will give its receipt. Unless its send is still
+    /// The network has acknowledged no backup, or will give no receipt. Unless its send is still
     /// running, call [`Client::back_up_requests`](crate::Client::back_up_requests).
     Missing,
-    /// A mix has it on disk. Its receipt is collected like that of a request.
+    /// A separate mix has it on disk. Its receipt is collected like that of a request.
     Accepted,
+    /// A quorum of servers has accepted it. A restore finds it once they have delivered its slot.
+    Agreed,
     Saved,
 }
 
@@ -57,8 +59,15 @@ impl Entry for PendingBackup {
     }
 }
 
+impl BackupStatus {
+    /// Returns whether a quorum of servers has the backup, so that a wipe cannot lose it.
+    pub fn is_agreed(self) -> bool {
+        matches!(self, Self::Agreed | Self::Saved)
+    }
+}
+
 impl UnfinishedSends {
-    /// Returns the ids of the drafts and the entries that have no receipt.
+    /// Returns the ids of the drafts and the entries that no quorum has confirmed.
     pub fn list_unconfirmed_ids(&self) -> Vec<Digest> {
         let entry_ids = self.unconfirmed_entries.iter().map(OutboxEntry::get_id);
         entry_ids.chain(self.sending_draft_ids.iter().copied()).collect()
@@ -81,14 +90,14 @@ impl Profile {
         })
     }
 
-    /// Returns the open anonymous requests for whose backup the profile has no receipt, with those that
+    /// Returns the open anonymous requests whose backup is not [agreed](BackupStatus::is_agreed), with those that
     /// another codename has restored. There are none without a codename.
     pub fn list_missing_backups(&self) -> Result<Vec<Digest>, ProfileError> {
         self.read(|transaction| transaction.list_missing_backups())
     }
 
-    /// Returns the outbox entries without a receipt that await one, are replies, or whose request is
-    /// open. A wipe would destroy the only means to finish them or to find out whether
+    /// Returns the outbox entries without a receipt or a quorum's acceptance that await one, are replies,
+    /// or whose request is open. A wipe would destroy the only means to finish them or to find out whether
     /// they arrived, which no backup says.
     pub fn list_unconfirmed_requests(&self) -> Result<Vec<OutboxEntry>, ProfileError> {
         self.read(|transaction| transaction.list_unconfirmed_requests())
@@ -113,7 +122,8 @@ impl Transaction<'_> {
         else {
             return Ok(None);
         };
-        let backup = match (self.get::<OutboxEntry>(id)?, self.get::<RestoredRequest>(id)?) {
+        let entry = self.get::<OutboxEntry>(id)?;
+        let backup = match (&entry, self.get::<RestoredRequest>(id)?) {
             (Some(entry), _) => {
                 let note = self.get_sent_draft(id)?.map(|sent| sent.draft.note).unwrap_or_default();
                 Some(RequestBackup::new(*id, entry.get_log().period, &key, sent.token, note))
@@ -121,7 +131,10 @@ impl Transaction<'_> {
             (None, restored) => restored.and_then(|it| recreate_backup(&it, &key, &sent, network)),
         };
         let describe_damage = || ProfileErrorKind::Damaged(format!("request {id} has no period"));
-        Ok(Some((backup_key, backup.ok_or_else(describe_damage)?)))
+        let mut backup = backup.ok_or_else(describe_damage)?;
+        backup.is_accepted = entry.is_some_and(|entry| entry.status.is_agreed())
+            || self.get::<AcceptedRequest>(id)?.is_some();
+        Ok(Some((backup_key, backup)))
     }
 
     /// Does nothing unless `id` is that of a pending backup.
@@ -146,9 +159,16 @@ impl Transaction<'_> {
         if self.find_backup_inputs(id)?.is_none() {
             return Ok(None);
         }
-        Ok(Some(if self.get::<SavedBackup>(id)?.is_some() {
-            BackupStatus::Saved
-        } else if self.list_pending_backups(id)?.iter().any(|it| it.status.is_accepted()) {
+        if self.get::<SavedBackup>(id)?.is_some() {
+            return Ok(Some(BackupStatus::Saved));
+        }
+        let own_status = self.get::<OutboxEntry>(id)?.map(|entry| entry.status);
+        let own_status = own_status.filter(SendStatus::has_pending_backup);
+        let backups = self.list_pending_backups(id)?.into_iter();
+        let statuses = Vec::from_iter(backups.map(|backup| backup.status).chain(own_status));
+        Ok(Some(if statuses.iter().any(SendStatus::is_agreed) {
+            BackupStatus::Agreed
+        } else if statuses.iter().any(SendStatus::is_accepted) {
             BackupStatus::Accepted
         } else {
             BackupStatus::Missing
@@ -159,7 +179,7 @@ impl Transaction<'_> {
         let mut ids = Vec::new();
         for request in self.list::<OpenRequest>()? {
             let status = self.get_backup_status(&request.id)?;
-            ids.extend(status.filter(|it| *it != BackupStatus::Saved).map(|_| request.id));
+            ids.extend(status.filter(|it| !it.is_agreed()).map(|_| request.id));
         }
         Ok(ids)
     }
@@ -167,6 +187,9 @@ impl Transaction<'_> {
     fn list_unconfirmed_requests(&self) -> StorageResult<Vec<OutboxEntry>> {
         let mut entries = Vec::new();
         for entry in self.list::<OutboxEntry>()? {
+            if entry.status.is_agreed() {
+                continue;
+            }
             if entry.status.get_pending_receipt().is_some()
                 || (!entry.status.is_resolved()
                     && (entry.is_reply() || self.get::<OpenRequest>(&entry.get_id())?.is_some()))
@@ -197,7 +220,7 @@ impl Transaction<'_> {
     }
 
     fn delete_pending_backup(&self, id: &Digest) -> StorageResult<()> {
-        self.delete::<OverdueRequests>(id)?;
+        self.delete_collection(id)?;
         self.delete::<PendingBackup>(id).map(drop)
     }
 }

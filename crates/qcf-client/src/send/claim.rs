@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use qcf_protocol::{Address, Digest};
+use qcf_protocol::{Address, Digest, backup::BackupKey};
 
 use super::{
     Draft, Recipient, SendOptions, SendReport, attempt::SendAttempt, content::CheckedDraft,
@@ -14,6 +14,7 @@ use crate::{Client, Error, Profile, ProfileError, ProfileErrorKind, blocking::ru
 pub struct ClaimedDraft {
     pub(super) draft: Draft,
     pub(super) checked_draft: CheckedDraft,
+    pub(super) backup_key: Option<BackupKey>,
     pub(super) attempt: SendAttempt,
 }
 
@@ -82,16 +83,19 @@ impl Client {
         expected_version: Option<Digest>,
     ) -> Result<ClaimedDraft, Error> {
         // One transaction, so that a later deletion of the request which `draft` answers cancels it.
-        let (checked_draft, attempt) = profile.write(|transaction| {
+        let (checked_draft, backup_key, attempt) = profile.write(|transaction| {
             transaction.check_proxy(&self.core)?;
             if let Some(conflict) = transaction.find_conflict(&draft, expected_version)? {
                 return Ok(Err(conflict.cause));
             }
             match transaction.check_draft(&draft)? {
-                Ok(checked) => Ok(Ok((checked, transaction.start_sending(&self.profile, &draft)?))),
+                Ok(checked) => {
+                    let backup_key = transaction.find_backup_key(&draft, &checked)?;
+                    Ok(Ok((checked, backup_key, transaction.start_sending(&self.profile, &draft)?)))
+                }
                 Err(error) => Ok(Err(error)),
             }
         })??;
-        Ok(ClaimedDraft { draft, checked_draft, attempt })
+        Ok(ClaimedDraft { draft, checked_draft, backup_key, attempt })
     }
 }

@@ -4,29 +4,27 @@
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use qcf_protocol::Digest;
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, mpsc},
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{
-    EncodedEnvelope, OutboxEntry, PendingReceipt, SendStatus, commit_padding::pad_commit,
-    outbox::PendingSend, status::SendEvent,
+    OutboxEntry, SendStatus,
+    outbox::PendingSend,
+    status::SendEvent,
+    turn::{Turn, TurnResult},
 };
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
-    core::{
-        FreshCheckpoint, MAX_CALL_DURATION, MixError, Outcome, TimeoutError, UnknownCause,
-        UploadError,
-    },
+    core::{MAX_CALL_DURATION, TimeoutError, UnknownCause},
     profile::{Entry, StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
 };
 
 const MAX_CONNECTION_COUNT: usize = 16;
-/// A call waits for a receipt that is due this soon, which costs less than another checkpoint.
-const MAX_DUE_WAIT: Duration = Duration::from_secs(2);
 /// A sync waits for its collections this long, plus twice the duration of its checkpoint's call. It
 /// cannot end them with its reads, whose duration depends on what they decrypt.
 const SYNC_COLLECTION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,7 +34,7 @@ const COLLECTION_TRANSFER_TIME: Duration = Duration::from_millis(450);
 /// How often a watch looks for entries that other commands have left, in whole seconds.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a watch waits after it got no fresh checkpoint, or could not write the profile.
-const OUTAGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const OUTAGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Syncs and watches ask this often once a slot's answers are overdue. An entry that withholds them
 /// could otherwise make its senders ask for days, which marks them on every connection that they use.
 const MAX_OVERDUE_REQUEST_COUNT: u8 = 3;
@@ -66,21 +64,20 @@ struct PendingCollection {
     is_attended: bool,
 }
 
-/// What one turn has done with an outbox entry.
-enum TurnResult {
-    /// The outcome is known, and not stored yet.
-    Collected(Digest, SendEvent),
-    /// What `Collected` becomes once it is stored, except for a backup or a deleted entry.
-    Final(Box<OutboxEntry>),
-    RetryAt(Digest, Instant),
-    /// Like `RetryAt`, after the request to the mix has failed.
-    Failed(Digest, Instant, Box<UnknownCause>),
-    /// The link has failed, so no turn has run.
-    Unreachable(Box<TimeoutError>),
+/// What the turns of one call have done.
+#[derive(Default)]
+struct Round {
+    /// Of the turns that have ended in time.
+    results: Vec<Result<(Digest, TurnResult), Error>>,
+    /// What all turns have learned. A call that ends before it has stored them loses nothing, since an
+    /// acceptance and a receipt can be collected again.
+    events: Vec<(Digest, SendEvent)>,
+    /// Why no turn has run, if the link has failed.
+    link_failure: Option<TimeoutError>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Caller {
+pub(super) enum Caller {
     Outbox,
     Watch,
     /// It asks no mix without a fresh checkpoint: an entry holds each request for an unanswered slot,
@@ -111,12 +108,7 @@ impl Client {
     /// Like [`Self::resolve_outbox`], without the list. Returns the cause if a request failed.
     pub async fn collect_receipts(&self) -> Result<Option<UnknownCause>, Error> {
         self.check_proxy().await?;
-        let results = self.collect_due_receipts(None, Caller::Outbox).await?;
-        Ok(results.into_iter().find_map(|result| match result {
-            TurnResult::Unreachable(error) => Some(UnknownCause::Timeout(*error)),
-            TurnResult::Failed(_, _, cause) => Some(*cause),
-            _ => None,
-        }))
+        Ok(self.collect_due_receipts(None, Caller::Outbox).await?.1)
     }
 
     /// Collects the due receipts while `read` runs, and adds them to its report.
@@ -129,11 +121,7 @@ impl Client {
             tokio::join!(read, self.collect_due_receipts(time_budget, Caller::Sync));
         let mut report = report?;
         // An error must not discard the report's messages. The next call repeats the collection.
-        for result in results.unwrap_or_default() {
-            if let TurnResult::Final(entry) = result {
-                report.finished_sends.push(*entry);
-            }
-        }
+        report.finished_sends.extend(results.unwrap_or_default().0);
         let time_ms = report.completeness.latest_time_ms.unwrap_or_default();
         let next_ms = self.profile.run_blocking(move |profile| {
             profile.read(|transaction| transaction.get_next_collection_ms(time_ms))
@@ -144,13 +132,24 @@ impl Client {
         Ok(report)
     }
 
+    /// Returns the entries that have become final, and the cause if a request failed. It stores all
+    /// outcomes in one commit, whose cost grows with the profile, and then fails if a turn has failed.
     async fn collect_due_receipts(
         &self,
         time_budget: Option<Duration>,
         caller: Caller,
-    ) -> Result<Vec<TurnResult>, Error> {
+    ) -> Result<(Vec<OutboxEntry>, Option<UnknownCause>), Error> {
         let entries = self.profile.run_blocking(move |it| it.list_collectable_sends(caller));
-        self.run_turns(entries.await?, time_budget.unwrap_or(MAX_CALL_DURATION), caller).await
+        let time_budget = time_budget.unwrap_or(MAX_CALL_DURATION);
+        let round = self.run_turns(entries.await?, time_budget, caller).await?;
+        let final_entries = self.store_events(round.events).await?;
+        let mut failure = round.link_failure.map(UnknownCause::Timeout);
+        for result in round.results {
+            if let (_, TurnResult::RetryAt(_, Some(cause))) = result? {
+                failure.get_or_insert(*cause);
+            }
+        }
+        Ok((final_entries, failure))
     }
 
     /// Collects each receipt when it is due, unless the call that sent it is still waiting for it.
@@ -159,38 +158,71 @@ impl Client {
         &self,
         on_final: impl Fn(Box<OutboxEntry>),
     ) -> Infallible {
-        let (start, mut retry_times) = (Instant::now(), HashMap::new());
-        loop {
-            retry_times.retain(|_, time| *time > Instant::now());
-            let entries = self.profile.run_blocking(|it| it.list_collectable_sends(Caller::Watch));
-            let mut entries = entries.await.unwrap_or_default();
-            entries.retain(|entry| !retry_times.contains_key(&entry.id));
-            let results = self.run_turns(entries, MAX_CALL_DURATION, Caller::Watch).await;
-            let interval = if results.is_ok() { RESCAN_INTERVAL } else { OUTAGE_RETRY_INTERVAL };
-            for result in results.unwrap_or_default() {
-                match result {
-                    TurnResult::Final(entry) => on_final(entry),
-                    TurnResult::RetryAt(id, time) | TurnResult::Failed(id, time, _) => {
-                        retry_times.insert(id, time);
-                    }
-                    TurnResult::Collected(..) | TurnResult::Unreachable(_) => {}
+        // `None` while the outcome waits for its commit.
+        let retry_times = Mutex::new(HashMap::<Digest, Option<Instant>>::new());
+        // A commit can wait for that of a fetch, so no collection waits for one.
+        let (event_sender, mut event_receiver) = mpsc::unbounded_channel::<Vec<(Digest, _)>>();
+        let store_all = async {
+            while let Some(events) = event_receiver.recv().await {
+                let ids = Vec::from_iter(events.iter().map(|(id, _)| *id));
+                for entry in self.store_events(events).await.unwrap_or_default() {
+                    on_final(entry.into());
+                }
+                for id in ids {
+                    let retry_time = Instant::now() + OUTAGE_RETRY_INTERVAL;
+                    retry_times.lock().entry(id).or_default().get_or_insert(retry_time);
                 }
             }
-            // The time of the next connection must not show how long an answer took to open.
-            sleep_until(start + Duration::from_secs(start.elapsed().as_secs()) + interval).await;
-        }
+        };
+        let collect_all = async {
+            let start = Instant::now();
+            loop {
+                retry_times.lock().retain(|_, time| time.is_none_or(|it| it > Instant::now()));
+                let list = self.profile.run_blocking(|it| it.list_collectable_sends(Caller::Watch));
+                let mut entries = list.await.unwrap_or_default();
+                entries.retain(|entry| !retry_times.lock().contains_key(&entry.id));
+                let round = self.run_turns(entries, MAX_CALL_DURATION, Caller::Watch).await;
+                let is_ok = round.as_ref().is_ok_and(|it| it.results.iter().all(Result::is_ok));
+                let Round { results, events, .. } = round.unwrap_or_default();
+                for (id, result) in results.into_iter().flatten() {
+                    retry_times.lock().insert(id, result.get_retry_time());
+                }
+                if !events.is_empty() {
+                    let _ = event_sender.send(events);
+                }
+                // The time of the next connection must not show how long an answer took to open.
+                let interval = if is_ok { RESCAN_INTERVAL } else { OUTAGE_RETRY_INTERVAL };
+                sleep_until(start + Duration::from_secs(start.elapsed().as_secs()) + interval)
+                    .await;
+            }
+        };
+        tokio::join!(collect_all, store_all).0
     }
 
-    /// Returns the results of the turns that end within `time_budget`.
+    /// Returns the entries that are final after `events`.
+    async fn store_events(
+        &self,
+        events: Vec<(Digest, SendEvent)>,
+    ) -> Result<Vec<OutboxEntry>, ProfileError> {
+        let mut entries = self.record_events(events).await?;
+        entries.retain(|entry| entry.status.is_final());
+        Ok(entries)
+    }
+
+    /// Ends the turns that are still running after `time_budget`.
     async fn run_turns(
         &self,
         entries: Vec<PendingSend>,
         time_budget: Duration,
         caller: Caller,
-    ) -> Result<Vec<TurnResult>, Error> {
+    ) -> Result<Round, Error> {
         if entries.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Round::default());
         }
+        let turns = self.profile.run_blocking(move |profile| {
+            profile.read(|it| entries.iter().map(|send| it.load_turn(send, caller)).collect())
+        });
+        let turns: Vec<Turn> = turns.await?;
         let start = Instant::now();
         let mut deadline = sleep(time_budget).deadline();
         self.check_proxy().await?;
@@ -200,30 +232,30 @@ impl Client {
                 (operation.get_fresh_checkpoint().await, has_slow_link(&operation))
             };
             let Ok((checkpoint, is_link_slow)) = timeout_at(deadline, get_checkpoint).await else {
-                return Ok(Vec::new());
+                return Ok(Round::default());
             };
             if checkpoint
                 .as_ref()
                 .is_err_and(|error| error.is_link_failure() || caller == Caller::Sync)
             {
-                let time = Instant::now() + OUTAGE_RETRY_INTERVAL;
-                let retries = entries.iter().map(|it| TurnResult::RetryAt(it.id, time));
-                let failure = checkpoint.err().filter(TimeoutError::is_link_failure);
-                return Ok(retries
-                    .chain(failure.map(|it| TurnResult::Unreachable(it.into())))
-                    .collect());
+                let result = TurnResult::RetryAt(Instant::now() + OUTAGE_RETRY_INTERVAL, None);
+                return Ok(Round {
+                    results: turns.iter().map(|it| Ok((it.send.id, result.clone()))).collect(),
+                    events: Vec::new(),
+                    link_failure: checkpoint.err().filter(TimeoutError::is_link_failure),
+                });
             }
             // Many collections would share a slow link, and all miss their timeouts.
             let (connection_count, round_count) = match is_link_slow {
                 true => {
-                    (MAX_SLOW_CONNECTION_COUNT, entries.len().div_ceil(MAX_SLOW_CONNECTION_COUNT))
+                    (MAX_SLOW_CONNECTION_COUNT, turns.len().div_ceil(MAX_SLOW_CONNECTION_COUNT))
                 }
                 false => (MAX_CONNECTION_COUNT, 1),
             };
             if caller == Caller::Sync {
                 let round_timeout = SYNC_COLLECTION_TIMEOUT + 2 * start.elapsed();
                 let other_count =
-                    if is_link_slow { 0 } else { entries.len().min(connection_count) - 1 };
+                    if is_link_slow { 0 } else { turns.len().min(connection_count) - 1 };
                 let timeout = round_timeout * round_count as u32
                     + COLLECTION_TRANSFER_TIME * other_count as u32;
                 deadline = deadline.min(Instant::now() + timeout);
@@ -231,111 +263,29 @@ impl Client {
             if let Ok(checkpoint) = &checkpoint
                 && caller != Caller::Outbox
             {
-                self.count_overdue_requests(&entries, checkpoint.estimate_time_ms()).await?;
+                self.count_overdue_requests(&turns, checkpoint.estimate_time_ms()).await?;
             }
             let (checkpoint, connections) =
                 (checkpoint.as_ref().ok(), Semaphore::new(connection_count));
-            let turns =
-                entries.into_iter().map(|entry| self.run_turn(entry, checkpoint, &connections));
-            let turns = FuturesUnordered::from_iter(turns).take_until(sleep_until(deadline));
-            self.store_outcomes(turns.collect().await).await
+            let run_turn = async |turn: &Turn| {
+                Ok((turn.send.id, self.run_turn(turn, checkpoint, &connections).await?))
+            };
+            let results = FuturesUnordered::from_iter(turns.iter().map(run_turn));
+            let results = results.take_until(sleep_until(deadline)).collect().await;
+            let events = turns.into_iter().flat_map(Turn::into_events).collect();
+            Ok(Round { results, events, link_failure: None })
         };
         self.store_transitions_during(Box::pin(run_all)).await
     }
 
-    /// Stores all outcomes in one commit, whose cost grows with the profile. A call that ends before it
-    /// loses nothing, since a receipt can be collected again. Then fails if a turn has failed.
-    async fn store_outcomes(
-        &self,
-        turns: Vec<Result<TurnResult, Error>>,
-    ) -> Result<Vec<TurnResult>, Error> {
-        let (mut events, mut results) = (Vec::new(), Vec::new());
-        for turn in turns {
-            match turn {
-                Ok(TurnResult::Collected(id, event)) => events.push((id, event)),
-                result => results.push(result),
-            }
-        }
-        let entries = self.record_events(events).await?.into_iter();
-        entries.map(|entry| Ok(TurnResult::Final(entry.into()))).chain(results).collect()
-    }
-
-    /// Without a `checkpoint` the time is unknown, but the mix may hold an answer from before the
-    /// servers' outage, so it is asked anyway.
-    async fn run_turn(
-        &self,
-        entry: PendingSend,
-        checkpoint: Option<&FreshCheckpoint>,
-        connections: &Semaphore,
-    ) -> Result<TurnResult, Error> {
-        let id = entry.id;
-        let pending = entry.status.get_pending_receipt().expect("the send is pending");
-        let get_retry_time = || {
-            let interval =
-                checkpoint.map(|it| pending.get_collection_interval(it.estimate_time_ms()));
-            Instant::now() + interval.unwrap_or(OUTAGE_RETRY_INTERVAL)
-        };
-        let permit = connections.acquire().await;
-        let mut upload = None;
-        if let Some(checkpoint) = checkpoint {
-            let deadline = checkpoint.to_instant(pending.get_upload_deadline_ms());
-            if let SendStatus::Uploading(_, envelope) = &entry.status
-                && Instant::now() < deadline
-                && let Err(error) =
-                    upload.insert(self.repeat_upload(id, pending, envelope, deadline).await?)
-                && checkpoint.estimate_time_ms() < pending.get_slot_range_ms().end
-            {
-                return Ok(match error.take() {
-                    Some(error) => TurnResult::Failed(id, get_retry_time(), Box::new(error.into())),
-                    None => TurnResult::RetryAt(id, get_retry_time()),
-                });
-            }
-            let due_time = checkpoint.to_instant(pending.due_ms);
-            if due_time > Instant::now() + MAX_DUE_WAIT {
-                return Ok(TurnResult::RetryAt(id, due_time));
-            }
-            sleep_until(due_time).await;
-        } else if let SendStatus::Uploading(_, envelope) = &entry.status {
-            // The entry rejects it if the slot has closed.
-            let deadline = Instant::now() + MAX_CALL_DURATION;
-            upload = Some(self.repeat_upload(id, pending, envelope, deadline).await?);
-        }
-        let (pending, upload_error) = match upload {
-            Some(Ok(accepted)) => (accepted, None),
-            Some(Err(error)) if checkpoint.is_none() => (pending.clone(), error),
-            _ => (pending.clone(), None),
-        };
-        let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
-        let collected = pending.collect_receipt(&self.core, time_ms, permit).await;
-        Ok(match collected.to_event() {
-            Some(event @ SendEvent::Acknowledged(_)) => {
-                self.record_event(id, event).await?;
-                TurnResult::RetryAt(id, get_retry_time())
-            }
-            Some(event) => TurnResult::Collected(id, event),
-            None => match (collected.outcome, upload_error) {
-                (Outcome::Unknown(cause @ UnknownCause::Collection(_)), _) => {
-                    TurnResult::Failed(id, get_retry_time(), cause.into())
-                }
-                (_, Some(error)) => {
-                    TurnResult::Failed(id, get_retry_time(), Box::new(error.into()))
-                }
-                _ => TurnResult::RetryAt(id, get_retry_time()),
-            },
-        })
-    }
-
     /// Counts before any request, so that one which is cancelled at a hanging entry counts too.
-    async fn count_overdue_requests(
-        &self,
-        entries: &[PendingSend],
-        time_ms: u64,
-    ) -> Result<(), Error> {
+    async fn count_overdue_requests(&self, turns: &[Turn], time_ms: u64) -> Result<(), Error> {
         let is_overdue = |entry: &&PendingSend| {
             let pending = entry.status.get_pending_receipt();
             pending.is_some_and(|it| it.is_overdue(self.core.get_network().get_schedule(), time_ms))
         };
-        let ids = Vec::from_iter(entries.iter().filter(is_overdue).map(|entry| entry.id));
+        let ids =
+            Vec::from_iter(turns.iter().map(|it| &it.send).filter(is_overdue).map(|it| it.id));
         if ids.is_empty() {
             return Ok(());
         }
@@ -348,37 +298,6 @@ impl Client {
             Ok(())
         };
         Ok(self.profile.run_blocking(move |profile| profile.write(add_requests)).await?)
-    }
-
-    /// The inner result is `Ok` if the network has acknowledged `envelope`, and has no error if
-    /// another call has ended the send. Tries for one timeout at most.
-    async fn repeat_upload(
-        &self,
-        id: Digest,
-        pending: &PendingReceipt,
-        envelope: &EncodedEnvelope,
-        deadline: Instant,
-    ) -> Result<Result<PendingReceipt, Option<UploadError>>, Error> {
-        let commit_start = Instant::now();
-        self.record_event(id, SendEvent::UploadRepeated).await?;
-        // The original call may have reported the envelope as refused since it was listed.
-        let sends = self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends())).await?;
-        if sends.iter().all(|send| send.id != id) {
-            return Ok(Err(None));
-        }
-        pad_commit(pending, commit_start, deadline).await;
-        let (operation, start) = (self.core.start_operation(), Instant::now());
-        let upload = pending.upload_envelope(&operation, envelope, deadline);
-        let result = operation
-            .run_with_timeout(operation.start_stopwatch(), || operation.get_timeout(), upload)
-            .await;
-        drop(operation);
-        let timeout = UploadError { was_sent: true, cause: MixError::TimedOut(start.elapsed()) };
-        let result = result.unwrap_or(Err(timeout));
-        if let Ok(accepted) = &result {
-            self.record_event(id, SendEvent::Acknowledged(Box::new(accepted.clone()))).await?;
-        }
-        Ok(result.map_err(Some))
     }
 }
 

@@ -36,6 +36,8 @@ pub(super) enum CheckedDraft {
 /// A record, with the secrets that the profile keeps for it.
 pub(super) struct SealedDraft {
     pub submission: Submission,
+    /// The other records of the note, each for one of the slots before that of `submission`.
+    pub earlier_submissions: Vec<Submission>,
     pub request: Option<(OpenRequest, SentRequest)>,
     pub session_key: Option<SessionKey>,
 }
@@ -116,7 +118,13 @@ impl CheckedDraft {
         }
     }
 
-    pub fn create_record(&self, builder: RecordBuilder) -> Result<SealedDraft, InputError> {
+    pub fn get_record_count(&self) -> usize {
+        1
+    }
+
+    /// `builders` has one for each of [`Self::get_record_count`] consecutive slots.
+    pub fn create_records(&self, builders: &[RecordBuilder]) -> Result<SealedDraft, InputError> {
+        let builder = builders[0];
         match self {
             Self::Request { recipient, sender, note } => {
                 let (submission, key) = match sender {
@@ -135,7 +143,8 @@ impl CheckedDraft {
             Self::Reply { recipient, capability, note } => {
                 let (submission, session_key) =
                     builder.create_reply(capability, recipient.as_ref(), note)?;
-                Ok(SealedDraft { submission, request: None, session_key: Some(session_key) })
+                let (earlier_submissions, session_key) = (Vec::new(), Some(session_key));
+                Ok(SealedDraft { submission, earlier_submissions, request: None, session_key })
             }
         }
     }
@@ -153,6 +162,7 @@ impl SealedDraft {
         let sent_request = SentRequest { id, address: recipient.clone(), token };
         Self {
             submission,
+            earlier_submissions: Vec::new(),
             request: Some((OpenRequest { id, mailbox, key }, sent_request)),
             session_key: None,
         }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use qcf_protocol::{
     Address, Digest,
     backup::{BackupKey, RequestBackup},
@@ -21,9 +22,10 @@ use super::{
     attempt::SendAttempt,
     backup::BackupUpload,
     commit_padding::pad_commit,
-    content::CheckedDraft,
+    outbox::RecordCount,
     path::{PreparedSend, prepare_envelope},
     status::SendEvent,
+    submission::SendContent,
 };
 use crate::{
     Client, Error, InputError,
@@ -62,18 +64,21 @@ impl Client {
     /// The rest of [`Self::send_with_options`], after [`Self::claim_draft`] on this client.
     pub async fn send_claimed_draft(
         &self,
-        ClaimedDraft { draft, checked_draft, attempt }: ClaimedDraft,
+        ClaimedDraft { draft, checked_draft, backup_key, attempt }: ClaimedDraft,
         options: &SendOptions,
         stop: impl Future<Output = ()>,
     ) -> Result<SendReport, Error> {
         let mut delivery =
             Delivery::new(self, options.clone(), draft.id, checked_draft.get_recipient().cloned());
-        let steps = Box::pin(delivery.run_steps(&draft, &checked_draft, &attempt, stop));
+        delivery.report.record_count = checked_draft.get_record_count();
+        let backup = backup_key.as_ref().map(|key| (key, draft.note.as_str()));
+        let content = SendContent::Note(&checked_draft, backup);
+        let steps = Box::pin(delivery.run_steps(&draft, content, &attempt, stop));
         self.store_transitions_during(steps).await?;
         let mut report = delivery.report;
         report.session_key.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
         report.backup_status.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
-        report.is_backed_up = report.backup_status.map(|status| status == BackupStatus::Saved);
+        report.is_backed_up = report.backup_status.map(BackupStatus::is_agreed);
         report.is_accepted |= matches!(report.outcome, Outcome::Saved(_));
         report.receipt_due_ms.take_if(|_| !matches!(report.outcome, Outcome::Unknown(_)));
         Ok(report)
@@ -93,6 +98,7 @@ impl<'a> Delivery<'a> {
             is_draft_stored: true,
             id: None,
             log: None,
+            record_count: 1,
             address,
             session_key: None,
             is_accepted: false,
@@ -110,18 +116,14 @@ impl<'a> Delivery<'a> {
     async fn run_steps(
         &mut self,
         draft: &Draft,
-        checked_draft: &CheckedDraft,
+        content: SendContent<'_>,
         attempt: &SendAttempt,
         stop: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let mut stop = pin!(stop);
         for _ in 0..MAX_ENVELOPE_COUNT {
             let operation = self.client.core.start_operation();
-            let slot_limit = checked_draft.get_slot_limit(&operation.get_network());
-            let prepare =
-                prepare_envelope(&self.client.core, &operation, &self.options, slot_limit, |it| {
-                    checked_draft.create_record(it)
-                });
+            let prepare = prepare_envelope(&self.client.core, &operation, &self.options, content);
             let prepared = match run_until_interrupted(prepare, stop.as_mut(), attempt).await {
                 Ok(prepared) => prepared?,
                 Err(Interruption::Stopped) => Err(Refusal::Interrupted),
@@ -135,7 +137,6 @@ impl<'a> Delivery<'a> {
                     break;
                 }
             };
-            let commit_start = Instant::now();
             let (start_sender, mut start_receiver) = oneshot::channel();
             let (stored, is_stopped) = {
                 let mut store = pin!(self.store_envelope(draft.clone(), &prepared, start_sender));
@@ -163,7 +164,7 @@ impl<'a> Delivery<'a> {
                 self.report.traffic += operation.get_traffic();
                 break;
             }
-            let deliver = self.deliver_envelope(operation, id, &prepared, commit_start, backup);
+            let deliver = self.deliver_envelope(operation, id, &prepared, backup);
             match run_until_interrupted(deliver, stop.as_mut(), attempt).await {
                 Ok(Delivered::MissedSlot) => continue,
                 Err(Interruption::Deleted)
@@ -178,17 +179,16 @@ impl<'a> Delivery<'a> {
         Ok(())
     }
 
-    /// Uploads the record and then its `backup`, and waits for both receipts.
+    /// Uploads the submission and then a `backup` that it lacks, and waits for both receipts.
     async fn deliver_envelope(
         &mut self,
         operation: Operation,
         id: Digest,
         prepared: &PreparedSend,
-        commit_start: Instant,
         backup: Option<(BackupKey, RequestBackup)>,
     ) -> Delivered {
         let (client, skips_receipt) = (self.client, self.options.skips_receipt);
-        let result = self.upload_envelope(operation, id, prepared, commit_start).await;
+        let result = self.upload_envelope(operation, id, prepared).await;
         let (checkpoint, pending) =
             (&prepared.checkpoint, result.as_ref().unwrap_or(&prepared.pending));
         if let Outcome::Refused(_) = self.report.outcome {
@@ -201,8 +201,8 @@ impl<'a> Delivery<'a> {
             }
             None => None,
         };
-        if upload.as_ref().is_some_and(BackupUpload::is_accepted) {
-            self.report.backup_status = Some(BackupStatus::Accepted);
+        if let Some(upload) = upload.as_ref().filter(|upload| upload.is_accepted()) {
+            self.report.backup_status = Some(upload.get_status());
             self.report.is_accepted = result.is_ok();
         }
         if self.report.is_accepted {
@@ -230,7 +230,7 @@ impl<'a> Delivery<'a> {
         Delivered::Finished
     }
 
-    /// Returns the id of the outbox entry, once it is on disk, and the backup that it needs. After an
+    /// Returns the id of the outbox entry, once it is on disk, and the backup that it lacks. After an
     /// error, the report has an id only if the entry stands. The transaction signals `start_sender` once
     /// it has the profile's lock, and stores nothing if the receiver is closed by then.
     async fn store_envelope(
@@ -249,6 +249,7 @@ impl<'a> Delivery<'a> {
         };
         let (id, log) = (entry.get_id(), entry.get_log());
         let (network, request) = (self.client.core.get_network(), sealed_draft.request.clone());
+        let (has_backup, record_count) = (pending.has_backup(), self.report.record_count);
         let stored = self.client.profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 if start_sender.send(()).is_err() {
@@ -263,7 +264,10 @@ impl<'a> Delivery<'a> {
                     transaction.open_request(request, log.period)?;
                 }
                 transaction.put_outbox_entry(&entry)?;
-                transaction.find_missing_backup(&id, &network).map(Ok)
+                if record_count > 1 {
+                    transaction.put(&RecordCount { id, count: record_count as u8 })?;
+                }
+                Ok(Ok(transaction.find_missing_backup(&id, &network)?.filter(|_| !has_backup)))
             })
         });
         let stored = stored.await;
@@ -280,7 +284,7 @@ impl<'a> Delivery<'a> {
         report.session_key = sealed_draft.session_key.clone();
         report.privacy_warning = prepared.privacy_warning;
         let backup = backup?;
-        report.backup_status = backup.as_ref().map(|_| BackupStatus::Missing);
+        report.backup_status = (has_backup || backup.is_some()).then_some(BackupStatus::Missing);
         Ok((id, backup))
     }
 
@@ -292,23 +296,21 @@ impl<'a> Delivery<'a> {
         matches!(entry, Ok(Some(OutboxEntry { status: SendStatus::Refused, .. })))
     }
 
-    /// Returns the state of the accepted envelope. Its storage began at `commit_start`, directly after
-    /// its preparation.
+    /// Returns the state of the accepted envelope, which was stored directly after its preparation.
     pub async fn upload_envelope(
         &mut self,
         operation: Operation,
         id: Digest,
         prepared: &PreparedSend,
-        commit_start: Instant,
     ) -> Result<PendingReceipt, UploadError> {
-        let PreparedSend { checkpoint, envelope, pending, .. } = prepared;
+        let PreparedSend { checkpoint, envelope, pending, padding_start, .. } = prepared;
         self.options.report_progress(SendProgress::Uploading { id });
         // An interruption drops `operation`, so its traffic so far is reported first.
         let earlier_traffic = self.report.traffic.clone();
         self.report.traffic += operation.get_traffic();
         // The instant changes if the device sleeps.
         let get_deadline = || checkpoint.to_instant(pending.get_upload_deadline_ms());
-        pad_commit(pending, commit_start, get_deadline()).await;
+        pad_commit(pending, *padding_start, get_deadline()).await;
         let result = pending.upload_envelope(&operation, envelope, get_deadline()).await;
         self.report.traffic = earlier_traffic;
         self.report.traffic += operation.get_traffic();
@@ -345,6 +347,9 @@ impl<'a> Delivery<'a> {
 
     fn report_acceptance(&mut self, accepted: &PendingReceipt) {
         self.report.acceptance_signers = accepted.list_signers();
+        if accepted.has_backup() {
+            self.report.backup_status = Some(BackupStatus::Agreed);
+        }
         self.report.is_accepted = self.report.backup_status != Some(BackupStatus::Missing);
     }
 
@@ -357,26 +362,30 @@ impl<'a> Delivery<'a> {
         pending: &PendingReceipt,
     ) {
         let deadline = checkpoint.to_instant(pending.due_ms + pending.get_overdue_wait_ms());
-        let mut pending = pending.clone();
+        let (mut pending, progress) = (pending.clone(), Mutex::default());
         let mut request_time = checkpoint.to_instant(pending.due_ms);
         while matches!(self.report.outcome, Outcome::Unknown(_)) && request_time <= deadline {
             sleep_until(request_time).await;
             if self.client.check_proxy().await.is_err() {
                 return;
             }
+            let time_ms = checkpoint.estimate_time_ms();
             let collected =
-                pending.collect_receipt(&self.client.core, checkpoint.estimate_time_ms(), ()).await;
-            let event = collected.to_event();
+                pending.collect_receipt(&self.client.core, time_ms, &progress, ()).await;
+            let events = collected.list_events().into_iter().map(|event| (id, event)).collect();
             self.report.traffic += collected.traffic;
             self.report.outcome = collected.outcome;
             if let Some(accepted) = collected.accepted {
                 self.report_acceptance(&accepted);
                 pending = accepted;
             }
-            if let Some(event) = event {
-                // An error would hide the receipt. The entry keeps the answer for a later call.
-                let _ = self.client.record_event(id, event).await;
+            if collected.is_backup_saved {
+                self.report.backup_status = Some(BackupStatus::Saved);
+            } else if pending.has_backup() && !matches!(self.report.outcome, Outcome::Unknown(_)) {
+                self.report.backup_status = Some(BackupStatus::Missing);
             }
+            // An error would hide the receipt, which a later call can collect again.
+            let _ = self.client.record_events(events).await;
             request_time =
                 Instant::now() + pending.get_collection_interval(checkpoint.estimate_time_ms());
         }

@@ -21,6 +21,8 @@ mod privacy;
 mod progress;
 mod records;
 mod status;
+mod submission;
+mod turn;
 
 use std::future::pending;
 
@@ -60,6 +62,8 @@ pub struct SendReport {
     /// The record's id and log. `None` if the send was refused before it had an outbox entry.
     pub id: Option<Digest>,
     pub log: Option<LogId>,
+    /// The records of the note, without its backup. `id` and the receipt are those of the last.
+    pub record_count: usize,
     /// The recipient; `None` for the reply to an anonymous request.
     pub address: Option<Address>,
     /// Present for a reply that was not refused.
@@ -70,8 +74,8 @@ pub struct SendReport {
     /// The indexes of the servers that signed the envelope's acceptance. They deliver the record with
     /// no further step by its sender. `None` before that, and on a network with separate mixes.
     pub acceptance_signers: Option<Vec<ServerIndex>>,
-    /// Whether the request's backup has a receipt. `None` for a record that gets none: a reply, a named
-    /// request, or any of a profile without a codename.
+    /// Whether a quorum of servers has the request's backup. `None` for a record that gets none: a reply,
+    /// a named request, or any of a profile without a codename.
     pub is_backed_up: Option<bool>,
     /// Present if `is_backed_up` is.
     pub backup_status: Option<BackupStatus>,

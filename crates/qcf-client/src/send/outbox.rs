@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Digest, LogId, Network, Receipt, Schedule, Submission, VerifyError, reply::SessionKey,
+    Address, Digest, LogId, Network, Receipt, Schedule, Submission, VerifyError,
+    mixing::ManifestProgress, reply::SessionKey,
 };
 
 use super::{
@@ -11,8 +12,8 @@ use super::{
 };
 use crate::{
     Client, Profile, ProfileError,
-    codename::RestoredRequest,
-    profile::{Entry, SentRequest, StorageResult, Transaction},
+    codename::{AcceptedRequest, RestoredRequest, SavedBackup},
+    profile::{Entry, OpenRequest, SentRequest, StorageResult, Transaction},
 };
 
 /// A record that this profile has sent. [`Profile::get_sent_draft`] returns its note.
@@ -40,6 +41,38 @@ pub(super) struct PendingSend {
 /// The id of an entry with a pending receipt, so that a sync need not read the whole outbox.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct PendingId(Digest);
+
+/// The number of records of the note of entry `id`. A note of one record has no such row.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct RecordCount {
+    pub id: Digest,
+    pub count: u8,
+}
+
+/// What earlier calls have downloaded of the manifests of the pending record `id`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredProgress {
+    id: Digest,
+    progress: ManifestProgress,
+}
+
+impl Entry for RecordCount {
+    const TABLE: &'static str = "record_count";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
+
+impl Entry for StoredProgress {
+    const TABLE: &'static str = "manifest_progress";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
 
 impl Entry for PendingId {
     const TABLE: &'static str = "pending_receipt";
@@ -114,6 +147,11 @@ impl Profile {
     pub fn get_outbox_entry(&self, id: &Digest) -> Result<Option<OutboxEntry>, ProfileError> {
         self.read(|transaction| transaction.get(id))
     }
+
+    /// Returns the number of records of the note of outbox entry `id`, without its backup.
+    pub fn get_record_count(&self, id: &Digest) -> Result<usize, ProfileError> {
+        self.read(|it| Ok(it.get::<RecordCount>(id)?.map_or(1, |row| row.count.into())))
+    }
 }
 
 impl Client {
@@ -164,7 +202,30 @@ impl Client {
 }
 
 impl Transaction<'_> {
+    /// Returns the entry if `event` is one of its status, unless it has been deleted.
     fn apply_event(&self, id: &Digest, event: SendEvent) -> StorageResult<Option<OutboxEntry>> {
+        match event {
+            SendEvent::BackupSaved if self.get::<OpenRequest>(id)?.is_some() => {
+                self.put(&SavedBackup(*id)).map(|()| None)
+            }
+            SendEvent::ManifestAdvanced(progress) if self.is_pending(id)? => {
+                self.put(&StoredProgress { id: *id, progress }).map(|()| None)
+            }
+            SendEvent::BackupSaved | SendEvent::ManifestAdvanced(_) => Ok(None),
+            event => self.apply_status_event(id, event),
+        }
+    }
+
+    /// See [`SendEvent::UploadRepeated`].
+    pub(crate) fn mark_upload_repeated(&self, id: &Digest) -> StorageResult<()> {
+        self.apply_event(id, SendEvent::UploadRepeated).map(drop)
+    }
+
+    fn apply_status_event(
+        &self,
+        id: &Digest,
+        event: SendEvent,
+    ) -> StorageResult<Option<OutboxEntry>> {
         let Some(entry) = self.get::<OutboxEntry>(id)? else {
             return self.apply_backup_event(id, event).map(|()| None);
         };
@@ -184,10 +245,25 @@ impl Transaction<'_> {
         if entry.status.get_pending_receipt().is_some() {
             self.put(&PendingId(id))?;
         } else {
-            self.delete::<PendingId>(&id)?;
-            self.delete::<OverdueRequests>(&id)?;
+            self.delete_collection(&id)?;
         }
         self.put(entry)
+    }
+
+    /// Returns whether the entry or the backup `id` awaits its receipt.
+    pub(super) fn is_pending(&self, id: &Digest) -> StorageResult<bool> {
+        Ok(self.get::<PendingId>(id)?.is_some() || self.get::<PendingBackup>(id)?.is_some())
+    }
+
+    pub(super) fn get_manifest_progress(&self, id: &Digest) -> StorageResult<ManifestProgress> {
+        Ok(self.get::<StoredProgress>(id)?.map(|stored| stored.progress).unwrap_or_default())
+    }
+
+    /// Deletes the rows that the entry or the backup `id` has while it awaits its receipt.
+    pub(super) fn delete_collection(&self, id: &Digest) -> StorageResult<()> {
+        self.delete::<PendingId>(id)?;
+        self.delete::<OverdueRequests>(id)?;
+        self.delete::<StoredProgress>(id).map(drop)
     }
 
     /// Returns whether the original send of entry `id` is running, and may still find that no byte of it
@@ -224,8 +300,9 @@ impl Transaction<'_> {
         self.delete::<SentRequest>(id)?;
         self.delete::<RestoredRequest>(id)?;
         self.delete::<OutcomeSearch>(id)?;
-        self.delete::<PendingId>(id)?;
-        self.delete::<OverdueRequests>(id)?;
+        self.delete::<AcceptedRequest>(id)?;
+        self.delete::<RecordCount>(id)?;
+        self.delete_collection(id)?;
         self.delete_resend(id)?;
         self.delete_sent_draft(id)?;
         Ok(entry)

@@ -5,7 +5,7 @@
 use std::{fmt, io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{ReceiptProof, SavedProof};
+use qcf_protocol::{ReceiptProof, SavedProof, mixing::ManifestProgress};
 
 use super::BackupStatus;
 use crate::core::Outcome;
@@ -57,11 +57,15 @@ pub(super) enum PathState {
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ServerState {
-    /// Of the slot.
+    /// Of the last slot.
     pub start_ms: u64,
     pub end_ms: u64,
-    /// The envelope with its record, its randomizer and its acceptance.
-    pub envelope: Vec<u8>,
+    /// The end of the first slot.
+    pub upload_deadline_ms: u64,
+    /// Whether the last record is the backup of the others.
+    pub has_backup: bool,
+    /// The envelopes with their records, their randomizers and their acceptance.
+    pub submission: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,6 +123,10 @@ pub(super) enum SendEvent {
     /// The verified log of the expired record lacks it, or the manifest of its finished slot does.
     NotInLog,
     NoReceipt,
+    /// A manifest lists the backup in the entry's own submission.
+    BackupSaved,
+    /// Replaces what has been downloaded of the entry's manifests.
+    ManifestAdvanced(ManifestProgress),
 }
 
 impl SendStatus {
@@ -137,6 +145,14 @@ impl SendStatus {
         matches!(self, Self::Accepted(_) | Self::Saved(_))
     }
 
+    /// Returns whether a quorum of servers has the record, and so needs no further step by its sender.
+    pub fn is_agreed(&self) -> bool {
+        match self {
+            Self::Accepted(pending) => pending.has_manifest(),
+            status => matches!(status, Self::Saved(_)),
+        }
+    }
+
     /// Returns whether the record is saved, or the network holds it and the backup that it needs.
     pub fn is_accepted_with(&self, backup_status: Option<BackupStatus>) -> bool {
         match self {
@@ -150,6 +166,11 @@ impl SendStatus {
             Self::Uploading(pending, _) | Self::Accepted(pending) => Some(pending),
             Self::Unknown | Self::Saved(_) | Self::Refused | Self::Unresolvable => None,
         }
+    }
+
+    /// Returns whether the record awaits its receipt in one submission with its backup.
+    pub(super) fn has_pending_backup(&self) -> bool {
+        self.get_pending_receipt().is_some_and(PendingReceipt::has_backup)
     }
 
     /// Concurrent calls report in any order, so an event that comes too late changes nothing.
@@ -182,7 +203,7 @@ impl SendEvent {
 }
 
 impl PendingReceipt {
-    /// Returns the agreed times of the envelope's slot, in Unix milliseconds.
+    /// Returns the agreed times of the slot of its last envelope, in Unix milliseconds.
     pub fn get_slot_range_ms(&self) -> Range<u64> {
         match &self.state {
             PathState::Mix(slot, _) => slot.start_ms..slot.end_ms,

@@ -573,7 +573,11 @@ async fn syncs_leave_an_overdue_receipt_to_the_outbox_after_three_requests() {
     let _ = send_without_waiting(&user).await;
     // A simulated mix releases a record at the first request for its answer.
     let status = user.get_profile().list_outbox().unwrap().remove(0).status;
-    status.get_pending_receipt().unwrap().collect_receipt(&simulation.create_core(), 0, ()).await;
+    status
+        .get_pending_receipt()
+        .unwrap()
+        .collect_receipt(&simulation.create_core(), 0, &Default::default(), ())
+        .await;
     take_mix_requests(&simulation);
     simulation.set_mix_behavior(MixBehavior::StallCollection);
     simulation.advance_time(DAY_MS);

@@ -1,4 +1,4 @@
-//! The work for an envelope, and the choice of its slot. Nothing of the record leaves the device here.
+//! The work for a submission, and the choice of its slots. Nothing of a record leaves the device here.
 
 use std::time::Duration;
 
@@ -6,15 +6,15 @@ use qcf_crypto::work::Work;
 use qcf_protocol::{
     LogId, Record,
     mixing::{
-        BEACON_INTERVAL_MS, EnvelopeContent, MixingSlot, SealingSecret, SentEnvelope, SlotKey,
+        BEACON_INTERVAL_MS, EnvelopeContent, MixingSlot, SealingSecret, SentSubmission, SlotKey,
         WORK_LIFETIME_MS, WorkBeacon,
     },
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::{
     FreshCheckpoint, OfferError, Operation, Refusal, WorkState, envelope_upload::FreshTerms,
-    mix::MIN_PREPARATION_TIME, picker::create_retry_backoff, resume_work,
+    picker::create_retry_backoff, work::solve_work_in_random_order,
 };
 
 /// The terms that one preparation takes, the waits for a first key aside.
@@ -22,64 +22,66 @@ const MAX_TERMS_COUNT: usize = 5;
 /// Work is done again unless it stays valid for this long, in which an upload can be repeated.
 const MIN_REMAINING_WORK_LIFETIME_MS: u64 = WORK_LIFETIME_MS / 2;
 
-/// A slot that is open for long enough, with the work for one envelope of it.
-pub struct EnvelopePlan {
-    checkpoint: FreshCheckpoint,
-    slot_key: SlotKey,
-    work: EnvelopeWork,
-    /// When [`Self::seal`] returns.
-    end_time: Instant,
+/// The records of a submission: one in each of `slot_count` consecutive slots, and any others in the last.
+#[derive(Clone, Copy, Debug)]
+pub struct SubmissionShape {
+    pub slot_count: usize,
+    pub record_count: usize,
 }
 
-struct EnvelopeWork {
-    secret: SealingSecret,
+/// The work for envelopes that have not been sealed. It depends on neither a record nor a slot.
+#[derive(Default)]
+pub struct WorkPool {
+    /// With the difficulty, for all of `solutions`.
+    terms: Option<(WorkBeacon, u32)>,
+    solutions: Vec<(SealingSecret, Work)>,
+}
+
+/// Slots that are open for long enough, with the work for each envelope of a submission.
+pub struct SubmissionPlan {
+    checkpoint: FreshCheckpoint,
+    /// One for each record, like `solutions`.
+    slot_keys: Vec<SlotKey>,
     beacon: WorkBeacon,
-    difficulty: u32,
-    work: Work,
+    solutions: Vec<(SealingSecret, Work)>,
+}
+
+impl SubmissionShape {
+    pub const SINGLE: Self = Self { slot_count: 1, record_count: 1 };
 }
 
 impl Operation {
-    /// Gets the terms, does the work, and selects a slot that ends by agreed time `max_end_ms`. The
-    /// caller needs `get_delay(slot)` between [`EnvelopePlan::seal`] and the upload. `on_progress` gets
-    /// the percentage of the work.
-    pub async fn plan_envelope(
+    /// Gets the terms, does the work that `pool` lacks, and selects slots that end by agreed time
+    /// `max_end_ms`. The caller needs `get_delay(slot)` from the return to the upload. `on_progress`
+    /// gets the percentage of the work.
+    pub async fn plan_submission(
         &self,
+        shape: SubmissionShape,
         max_end_ms: u64,
+        pool: &mut WorkPool,
         get_delay: impl Fn(&MixingSlot) -> Duration,
         on_progress: impl Fn(u8),
-    ) -> Result<EnvelopePlan, Refusal> {
-        let (mut stored_work, mut lead) = (None::<EnvelopeWork>, Duration::ZERO);
+    ) -> Result<SubmissionPlan, Refusal> {
+        let mut lead = Duration::ZERO;
         for _ in 0..MAX_TERMS_COUNT {
             let (terms, start) = (self.wait_for_keys().await?, Instant::now());
-            let Some(first) = terms.select_slot(self, start).map(|it| it.slot) else {
+            let Some(slot_keys) = terms.select_slots(self, start, shape.slot_count) else {
                 lead = terms.compute_lead(self, Duration::ZERO);
                 continue;
             };
-            check_slot_end(&first, max_end_ms)?;
-            let work = match stored_work.take().filter(|it| it.is_valid(&terms, &first)) {
-                Some(work) => work,
-                None => EnvelopeWork::solve(&terms, &first, &on_progress).await,
-            };
-            // The work shows how many evaluations it took, so an exact duration would give the device's
-            // speed. The time to create a record differs between requests and replies.
-            let padded_ms = (start.elapsed() + MIN_PREPARATION_TIME).as_millis() as u64;
-            let end_time = match self.was_suspended() {
-                true => Instant::now() + 2 * MIN_PREPARATION_TIME,
-                false => start + Duration::from_millis(padded_ms.next_power_of_two()),
-            };
-            match terms.select_slot(self, end_time + get_delay(&first)) {
-                Some(slot_key) if work.is_valid(&terms, &slot_key.slot) => {
-                    check_slot_end(&slot_key.slot, max_end_ms)?;
-                    return Ok(EnvelopePlan {
-                        checkpoint: terms.checkpoint,
-                        slot_key,
-                        work,
-                        end_time,
-                    });
+            check_slot_ends(&slot_keys, max_end_ms)?;
+            let beacon = pool.fill(&terms, &slot_keys, shape.record_count, &on_progress).await;
+            let upload_time = Instant::now() + get_delay(&slot_keys[0].slot);
+            match terms.select_slots(self, upload_time, shape.slot_count) {
+                Some(mut slot_keys) if pool.is_valid(&terms, &slot_keys) => {
+                    check_slot_ends(&slot_keys, max_end_ms)?;
+                    slot_keys.resize(shape.record_count, slot_keys[shape.slot_count - 1]);
+                    let solutions = pool.solutions.drain(..shape.record_count).collect();
+                    let checkpoint = terms.checkpoint;
+                    return Ok(SubmissionPlan { checkpoint, slot_keys, beacon, solutions });
                 }
-                _ => (stored_work, lead) = (Some(work), end_time - start),
+                _ => lead = upload_time - start,
             }
-            sleep_until(end_time).await;
         }
         Err(Refusal::NoOffer(OfferError::TooSlow { lead }))
     }
@@ -99,50 +101,74 @@ impl Operation {
     }
 }
 
-impl EnvelopePlan {
+impl SubmissionPlan {
     pub fn get_checkpoint(&self) -> &FreshCheckpoint {
         &self.checkpoint
     }
 
-    pub fn get_slot(&self) -> &MixingSlot {
-        &self.slot_key.slot
+    /// Returns the slot of each record.
+    pub fn list_slots(&self) -> Vec<MixingSlot> {
+        self.slot_keys.iter().map(|slot_key| slot_key.slot).collect()
     }
 
-    /// Seals `record`, which has the slot's period and expiry, and has been in no other envelope.
-    pub async fn seal(self, log: LogId, record: Record) -> (FreshCheckpoint, SentEnvelope) {
-        let Self { checkpoint, slot_key, work, end_time } = self;
-        let EnvelopeWork { secret, beacon, work, .. } = work;
-        let content = EnvelopeContent { slot_key, secret, work, mailbox: log.mailbox, record };
-        let envelope =
-            SentEnvelope::seal(checkpoint.get_network(), beacon.number, content, &mut rand::rng());
-        sleep_until(end_time).await;
-        (
-            checkpoint,
-            envelope.expect("the record is of the slot, and a quorum has agreed on the key"),
-        )
-    }
-}
-
-impl EnvelopeWork {
-    async fn solve(terms: &FreshTerms, slot: &MixingSlot, on_progress: impl Fn(u8)) -> Self {
-        let secret = SealingSecret::generate(&mut rand::rng());
-        let (beacon, difficulty) = (terms.get_beacon(), slot.record_difficulty);
-        let challenge = beacon.compute_challenge(&secret.get_point());
-        let report_state = |state: &WorkState| on_progress(state.estimate_percent(difficulty));
-        let work = resume_work(challenge, difficulty, WorkState::default(), report_state).await;
-        Self { secret, beacon, difficulty, work: work.expect("a valid difficulty has a solution") }
-    }
-
-    fn is_valid(&self, terms: &FreshTerms, slot: &MixingSlot) -> bool {
-        let expiry_ms = u64::from(self.beacon.number) * BEACON_INTERVAL_MS + WORK_LIFETIME_MS;
-        self.difficulty == slot.record_difficulty
-            && terms.checkpoint.estimate_time_ms() + MIN_REMAINING_WORK_LIFETIME_MS < expiry_ms
+    /// Each of `records` has the period and the expiry of its slot, and has been in no other envelope.
+    pub fn seal(self, records: Vec<(LogId, Record)>) -> (FreshCheckpoint, SentSubmission) {
+        let Self { checkpoint, slot_keys, beacon, solutions } = self;
+        assert_eq!(records.len(), slot_keys.len(), "the plan is for another number of records");
+        let contents = slot_keys.into_iter().zip(solutions).zip(records);
+        let contents = contents.map(|((slot_key, (secret, work)), (log, record))| {
+            EnvelopeContent { slot_key, secret, work, mailbox: log.mailbox, record }
+        });
+        let (network, rng) = (checkpoint.get_network(), &mut rand::rng());
+        let sent = SentSubmission::seal(network, beacon.number, contents.collect(), rng);
+        (checkpoint, sent.expect("the records are of their slots, whose keys a quorum has agreed"))
     }
 }
 
-fn check_slot_end(slot: &MixingSlot, max_end_ms: u64) -> Result<(), Refusal> {
-    match slot.end_ms <= max_end_ms {
-        true => Ok(()),
-        false => Err(Refusal::NoOffer(OfferError::TooLate { end_ms: slot.end_ms, max_end_ms })),
+impl WorkPool {
+    /// Solves until it has `count` solutions for `slot_keys`, and returns their beacon.
+    async fn fill(
+        &mut self,
+        terms: &FreshTerms,
+        slot_keys: &[SlotKey],
+        count: usize,
+        on_progress: impl Fn(u8),
+    ) -> WorkBeacon {
+        if !self.is_valid(terms, slot_keys) {
+            *self = Self::default();
+        }
+        let (beacon, difficulty) =
+            *self.terms.get_or_insert((terms.get_beacon(), get_max_difficulty(slot_keys)));
+        for index in self.solutions.len()..count {
+            let secret = SealingSecret::generate(&mut rand::rng());
+            let challenge = beacon.compute_challenge(&secret.get_point());
+            let report_state = |state: &WorkState| {
+                let percent_sum = 100 * index + usize::from(state.estimate_percent(difficulty));
+                on_progress((percent_sum / count) as u8);
+            };
+            let work = solve_work_in_random_order(challenge, difficulty, report_state).await;
+            self.solutions.push((secret, work.expect("a valid difficulty has a solution")));
+        }
+        beacon
+    }
+
+    fn is_valid(&self, terms: &FreshTerms, slot_keys: &[SlotKey]) -> bool {
+        self.terms.is_some_and(|(beacon, difficulty)| {
+            let expiry_ms = u64::from(beacon.number) * BEACON_INTERVAL_MS + WORK_LIFETIME_MS;
+            difficulty >= get_max_difficulty(slot_keys)
+                && terms.checkpoint.estimate_time_ms() + MIN_REMAINING_WORK_LIFETIME_MS < expiry_ms
+        })
+    }
+}
+
+/// A solution is valid for every lower difficulty too.
+fn get_max_difficulty(slot_keys: &[SlotKey]) -> u32 {
+    slot_keys.iter().map(|slot_key| slot_key.slot.record_difficulty).max().unwrap_or_default()
+}
+
+fn check_slot_ends(slot_keys: &[SlotKey], max_end_ms: u64) -> Result<(), Refusal> {
+    match slot_keys.last().map(|slot_key| slot_key.slot.end_ms).filter(|it| *it > max_end_ms) {
+        Some(end_ms) => Err(Refusal::NoOffer(OfferError::TooLate { end_ms, max_end_ms })),
+        None => Ok(()),
     }
 }

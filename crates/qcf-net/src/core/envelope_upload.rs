@@ -1,11 +1,13 @@
-//! A sender's calls to servers that mix: for the terms of a send, and for the acceptance of her envelope.
+//! A sender's calls to servers that mix: for the terms of a send, and for the acceptance of her envelopes.
 
 use std::time::Duration;
 
 use qcf_protocol::{
     Nonce, Request, Response, ServerIndex,
     envelope::MixRejection,
-    mixing::{MixingRequest, MixingResponse, SentEnvelope, SlotKey, VerifiedSendTerms, WorkBeacon},
+    mixing::{
+        MixingRequest, MixingResponse, SentSubmission, SlotKey, VerifiedSendTerms, WorkBeacon,
+    },
 };
 use rand::RngExt;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -47,17 +49,23 @@ impl FreshTerms {
         lead.max(operation.get_hedge_delay(MIN_SLOT_LEAD))
     }
 
-    /// Returns the first slot with a key that leaves its lead to an upload at `upload_time`.
-    pub fn select_slot(&self, operation: &Operation, upload_time: Instant) -> Option<SlotKey> {
+    /// Returns the first `count` consecutive slots with keys that leave their lead to an upload at
+    /// `upload_time`.
+    pub fn select_slots(
+        &self,
+        operation: &Operation,
+        upload_time: Instant,
+        count: usize,
+    ) -> Option<Vec<SlotKey>> {
         let network = self.checkpoint.get_network();
-        let slot_keys = self.terms.get_open_slots(network);
-        let mut slot_keys =
-            slot_keys.filter_map(|number| self.terms.get_slot_key(network, number).ok());
-        slot_keys.find(|SlotKey { slot, .. }| {
+        let get_slot_key = |number| self.terms.get_slot_key(network, number).ok();
+        let mut slot_keys = self.terms.get_open_slots(network).filter_map(get_slot_key);
+        let first = slot_keys.find(|SlotKey { slot, .. }| {
             let lead =
                 self.compute_lead(operation, Duration::from_millis(slot.end_ms - slot.start_ms));
             upload_time + lead <= self.checkpoint.to_instant(slot.end_ms)
-        })
+        })?;
+        (first.slot.number..).take(count).map(get_slot_key).collect()
     }
 }
 
@@ -75,14 +83,14 @@ impl Operation {
         }
     }
 
-    /// Repeats `envelope` until a quorum has accepted it, and returns it with that acceptance. No attempt
+    /// Repeats `sent` until a quorum has accepted it, and returns it with that acceptance. No attempt
     /// starts after `deadline`. If no time is left for the first one, the error is
     /// [`MixRejection::Closed`] with nothing sent.
-    pub async fn submit_envelope(
+    pub async fn submit_envelopes(
         &self,
-        envelope: &SentEnvelope,
+        sent: &SentSubmission,
         deadline: Instant,
-    ) -> Result<SentEnvelope, UploadError> {
+    ) -> Result<SentSubmission, UploadError> {
         let sleep_meter = SleepMeter::start();
         let get_deadline =
             || deadline.checked_sub(sleep_meter.get_sleep_time()).unwrap_or_else(Instant::now);
@@ -98,7 +106,7 @@ impl Operation {
                     cause: cause.unwrap_or(MixRejection::Closed.into()),
                 });
             }
-            cause = match self.request_acceptance(envelope, &attempts).await {
+            cause = match self.request_acceptance(sent, &attempts).await {
                 Ok(accepted) => return Ok(accepted),
                 Err(cause @ MixError::Rejected(_)) => {
                     return Err(UploadError { was_sent: true, cause });
@@ -113,11 +121,11 @@ impl Operation {
     /// said so. That proves nothing, because an honest server may lag or have deleted the envelope.
     pub(super) async fn request_acceptance(
         &self,
-        envelope: &SentEnvelope,
+        sent: &SentSubmission,
         attempts: &Attempts,
-    ) -> Result<SentEnvelope, MixError> {
+    ) -> Result<SentSubmission, MixError> {
         let request =
-            &Request::Mixing(Box::new(MixingRequest::Submit(envelope.get_submission().clone())));
+            &Request::Mixing(Box::new(MixingRequest::Submit(sent.get_submission().clone())));
         let attempt = |server| async move {
             let Some(response) = self.call_with_expiry(server, request, attempts).await? else {
                 return Ok(None);
@@ -126,7 +134,7 @@ impl Operation {
                 return Err(Fault::UNEXPECTED_RESPONSE);
             };
             let checkpoint = self.verify_checkpoint(server, &acceptance.checkpoint).await?;
-            Ok(Some(envelope.with_acceptance(&self.get_network(), acceptance, checkpoint)?))
+            Ok(Some(sent.with_acceptance(&self.get_network(), acceptance, checkpoint)?))
         };
         let result = self.run_hedged("an acceptance", COMMIT_DELAY, attempt).await;
         result.map_err(MixError::from_timeout)?.1.ok_or(MixRejection::Closed.into())

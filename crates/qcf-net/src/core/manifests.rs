@@ -1,16 +1,16 @@
-//! Learns the outcome of an envelope from manifests. What is downloaded depends on the batch alone,
+//! Learns the outcome of a submission from manifests. What is downloaded depends on its batches alone,
 //! and it is searched after the connection has closed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
 use qcf_protocol::{
-    ReadChunk, ReadRequest, Rejection, Request, ServerIndex, VerifyError,
+    ReadChunk, ReadRequest, Rejection, Request, ServerIndex, VerifiedPage, VerifyError,
     error::StreamError,
     mixing::{
-        Manifest, ManifestMatch, ManifestReader, ManifestState, MixingRequest, MixingResponse,
-        SentEnvelope, WORK_LIFETIME_MS,
+        Manifest, ManifestMatch, ManifestProgress, ManifestQuery, ManifestRange, ManifestReader,
+        ManifestState, MixingRequest, MixingResponse, SentSubmission, WORK_LIFETIME_MS,
     },
 };
 
@@ -25,88 +25,142 @@ use crate::blocking::run_blocking;
 /// withhold a receipt with an old state.
 const MAX_CHECKPOINT_AGE_MS: u64 = 10_000;
 
-/// The result of [`Core::resolve_envelope`].
+/// The result of [`Core::resolve_submission`].
 pub struct Resolution {
-    pub outcome: Outcome,
-    /// The envelope with its acceptance, if only this call has got that.
-    pub accepted: Option<SentEnvelope>,
+    /// One for each record. If one is [`Outcome::Unknown`], all are.
+    pub outcomes: Vec<Outcome>,
+    /// The submission with its acceptance, if only this call has got that.
+    pub accepted: Option<SentSubmission>,
     pub traffic: Traffic,
 }
 
+/// The manifest of a query, or the outcome of its records if there is none yet, or no more.
+type ManifestResult = Result<Manifest, Outcome>;
+
 impl Core {
     /// Asks once, on a connection of its own, and drops `guard` with it. `time_ms` is an agreed time that
-    /// has passed. The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole batch, or
+    /// has passed. The outcomes are [`Outcome::Unknown`] only for reasons that apply to a whole batch, or
     /// for a missing acceptance, which the servers know of.
-    pub async fn resolve_envelope<G>(
+    ///
+    /// It continues the downloads of `progress`, and adds each page as it arrives.
+    pub async fn resolve_submission<G>(
         &self,
-        envelope: &SentEnvelope,
+        sent: &SentSubmission,
         time_ms: u64,
+        progress: &Mutex<ManifestProgress>,
         guard: G,
     ) -> Resolution {
-        let (operation, end_ms) = (self.start_operation(), envelope.get_slot().end_ms);
-        // No block takes the envelope any more, so this only asks whether one has.
+        let (operation, end_ms) = (self.start_operation(), sent.get_first_slot().end_ms);
+        // No block takes the submission any more, so this only asks whether one has.
         let is_stored = (end_ms..end_ms + WORK_LIFETIME_MS).contains(&time_ms);
-        let (accepted, failure) = match is_stored && !envelope.is_accepted() {
-            true => match operation.request_acceptance(envelope, &Default::default()).await {
+        let (accepted, failure) = match is_stored && !sent.is_accepted() {
+            true => match operation.request_acceptance(sent, &Default::default()).await {
                 Ok(accepted) => (Some(accepted), None),
                 Err(error) => (None, Some(error)),
             },
             false => (None, None),
         };
-        let envelope = accepted.as_ref().unwrap_or(envelope).clone();
-        let manifest = operation.download_manifest(&envelope, time_ms).await;
+        let sent = accepted.as_ref().unwrap_or(sent).clone();
+        let record_count = sent.get_record_count();
+        let manifests = operation.download_manifests(&sent, time_ms, progress).await;
         let traffic = operation.get_traffic();
         drop((operation, guard));
-        let outcome = match manifest {
-            Ok(Ok(manifest)) => {
+        let outcomes = match manifests {
+            Ok(manifests) => {
                 let core = self.clone();
                 // On another thread, since this one may be the one that closes the connection.
-                run_blocking(move || core.search_manifest(&envelope, &manifest)).await
+                Ok(run_blocking(move || core.search_manifests(&sent, &manifests)).await)
             }
-            Ok(Err(outcome)) => outcome,
-            Err(error) => Outcome::Unknown(UnknownCause::Collection(MixError::from_timeout(error))),
+            Err(cause) => Err(cause),
         };
-        let outcome = match (outcome, failure) {
-            // The servers have its acceptance, without which the receipt would convince nobody else.
-            (Outcome::Saved(_), Some(error)) => Outcome::Unknown(UnknownCause::Collection(error)),
-            (outcome, _) => outcome,
-        };
-        Resolution { outcome, accepted, traffic }
+        let outcomes = outcomes.and_then(|outcomes| match failure {
+            // The servers have its acceptance, without which a receipt would convince nobody else.
+            Some(error) if outcomes.iter().any(|it| matches!(it, Outcome::Saved(_))) => {
+                Err(UnknownCause::Collection(error))
+            }
+            _ => Ok(outcomes),
+        });
+        let outcomes = outcomes.unwrap_or_else(|cause| vec![Outcome::Unknown(cause); record_count]);
+        Resolution { outcomes, accepted, traffic }
     }
 
-    fn search_manifest(&self, envelope: &SentEnvelope, manifest: &Manifest) -> Outcome {
-        match envelope.search_manifest(manifest) {
-            ManifestMatch::Saved(proof) => {
-                let checkpoint = manifest.get_view().get_checkpoint().clone();
-                let receipt = proof.verify_under(&self.get_network(), checkpoint);
-                receipt.map_or(Outcome::Unresolvable, |it| Outcome::Saved(Box::new(it)))
-            }
-            ManifestMatch::Absent => Outcome::Refused(Refusal::NotInSlot),
-            ManifestMatch::Ambiguous => Outcome::Unresolvable,
-        }
+    /// `manifests` has each slot of `sent`.
+    fn search_manifests(
+        &self,
+        sent: &SentSubmission,
+        manifests: &BTreeMap<u64, ManifestResult>,
+    ) -> Vec<Outcome> {
+        let search_record = |index| match &manifests[&sent.get_manifest_query(index).slot.number] {
+            Ok(manifest) => match sent.search_manifest(index, manifest) {
+                ManifestMatch::Saved(proof) => {
+                    let checkpoint = manifest.get_view().get_checkpoint().clone();
+                    let receipt = proof.verify_under(&self.get_network(), checkpoint);
+                    receipt.map_or(Outcome::Unresolvable, |it| Outcome::Saved(Box::new(it)))
+                }
+                ManifestMatch::Absent if sent.is_accepted() => {
+                    Outcome::Refused(Refusal::BatchAbandoned)
+                }
+                ManifestMatch::Absent => Outcome::Refused(Refusal::NotInSlot),
+                ManifestMatch::Ambiguous => Outcome::Unresolvable,
+            },
+            Err(outcome) => outcome.clone(),
+        };
+        (0..sent.get_record_count()).map(search_record).collect()
     }
 }
 
 impl Operation {
-    /// The inner error is the outcome if there is no whole manifest yet, or no more.
-    async fn download_manifest(
+    /// Returns the result of each slot of `sent`, by its number, once all of them are finished.
+    async fn download_manifests(
         &self,
-        envelope: &SentEnvelope,
+        sent: &SentSubmission,
         time_ms: u64,
-    ) -> Result<Result<Manifest, Outcome>, TimeoutError> {
+        progress: &Mutex<ManifestProgress>,
+    ) -> Result<BTreeMap<u64, ManifestResult>, UnknownCause> {
+        let mut manifests = BTreeMap::new();
+        // Batches finish in the order of their slots, so nothing is downloaded before the last has.
+        for query in (0..sent.get_record_count()).rev().map(|it| sent.get_manifest_query(it)) {
+            let Entry::Vacant(entry) = manifests.entry(query.slot.number) else { continue };
+            match self.download_manifest(&query, time_ms, progress).await {
+                Ok(Err(Outcome::Unknown(cause))) => return Err(cause),
+                Ok(result) => entry.insert(result),
+                Err(error) => return Err(UnknownCause::Collection(MixError::from_timeout(error))),
+            };
+        }
+        Ok(manifests)
+    }
+
+    /// The inner error is the outcome if there is no whole manifest yet, or no more. For the other
+    /// arguments, see [`Core::resolve_submission`].
+    pub async fn download_manifest(
+        &self,
+        query: &ManifestQuery,
+        time_ms: u64,
+        progress: &Mutex<ManifestProgress>,
+    ) -> Result<ManifestResult, TimeoutError> {
+        let network = self.get_network();
+        let periods = network.get_schedule().get_retained_periods(time_ms);
+        let resumed = progress.lock().resume_download(&network, query);
+        if let Some(reader) = resumed.filter(|_| query.slot.period >= *periods.start())
+            && let Ok(manifest) = self.read_manifest(reader, query, progress).await?
+        {
+            return Ok(Ok(manifest));
+        }
         // Each pass but the last adds a server that has lied.
         let mut faulty_servers = BTreeSet::new();
         loop {
+            progress.lock().remove_download(query);
             let attempt = |server| {
                 let is_faulty = faulty_servers.contains(&server);
                 async move {
                     match is_faulty {
                         true => Err(Fault::UNEXPECTED_RESPONSE),
-                        false => self.find_manifest(server, envelope, time_ms).await,
+                        false => self.find_manifest(server, query, time_ms).await,
                     }
                 }
             };
-            let (server, state) = self.run_hedged("a manifest", READ_DELAY, attempt).await?;
+            let (server, (range, state)) =
+                self.run_hedged("a manifest", READ_DELAY, attempt).await?;
             let reader = match state {
                 ManifestState::Unfinished => {
                     return Ok(Err(Outcome::Unknown(UnknownCause::BatchUnfinished)));
@@ -114,7 +168,8 @@ impl Operation {
                 ManifestState::Deleted => return Ok(Err(Outcome::Unresolvable)),
                 ManifestState::Finished(reader) => *reader,
             };
-            match self.read_manifest(reader).await? {
+            progress.lock().start_download(query, range);
+            match self.read_manifest(reader, query, progress).await? {
                 Ok(manifest) => return Ok(Ok(manifest)),
                 Err(error) => self.record_fault(server, error.into()),
             }
@@ -125,10 +180,10 @@ impl Operation {
     async fn find_manifest(
         &self,
         server: ServerIndex,
-        envelope: &SentEnvelope,
+        query: &ManifestQuery,
         time_ms: u64,
-    ) -> Result<ManifestState, Fault> {
-        let batches = envelope.get_batches();
+    ) -> Result<(ManifestRange, ManifestState), Fault> {
+        let batches = query.get_batches();
         let request =
             MixingRequest::FindManifests { first: *batches.start(), last: *batches.end() };
         let response = self.call(server, &Request::Mixing(Box::new(request))).await?;
@@ -137,9 +192,9 @@ impl Operation {
         };
         let checkpoint = self.verify_checkpoint(server, &range.checkpoint).await?;
         let is_old = checkpoint.get_header().time_ms + MAX_CHECKPOINT_AGE_MS < time_ms;
-        match range.verify_under(&self.get_network(), checkpoint, envelope.get_slot(), batches)? {
+        match range.clone().verify_under(&self.get_network(), checkpoint, &query.slot, batches)? {
             ManifestState::Unfinished if is_old => Err(Rejection::Unavailable.into()),
-            state => Ok(state),
+            state => Ok((range, state)),
         }
     }
 
@@ -147,11 +202,14 @@ impl Operation {
     async fn read_manifest(
         &self,
         reader: ManifestReader,
+        query: &ManifestQuery,
+        progress: &Mutex<ManifestProgress>,
     ) -> Result<Result<Manifest, VerifyError>, TimeoutError> {
         // A manifest is large, so one server at a time sends it, from where the others have stopped.
         let (operation, reader) = (self.with_hedge_width(1), Mutex::new(reader));
+        let on_page = |page: &VerifiedPage| progress.lock().add_page(query, page);
         while reader.lock().get_next_range().is_some() {
-            let attempt = |server| operation.read_manifest_range(server, &reader);
+            let attempt = |server| operation.read_manifest_range(server, &reader, on_page);
             if let (_, Err(error)) =
                 operation.run_hedged("a manifest", COMMIT_DELAY, attempt).await?
             {
@@ -165,6 +223,7 @@ impl Operation {
         &self,
         server: ServerIndex,
         reader: &Mutex<ManifestReader>,
+        on_page: impl Fn(&VerifiedPage),
     ) -> Result<Result<(), VerifyError>, Fault> {
         let Some((head, range)) = reader.lock().get_next_range() else { return Ok(Ok(())) };
         let mut chunks = self.open_stream(server, &ReadRequest::Range(range)).await?;
@@ -176,9 +235,10 @@ impl Operation {
                 (ReadChunk::Records(records), Some(index)) => {
                     let page = index.verify_chunk(position, records)?;
                     position = page.get_positions().end;
-                    if let Err(error) = reader.lock().add_page(page) {
+                    if let Err(error) = reader.lock().add_page(page.clone()) {
                         return Ok(Err(error));
                     }
+                    on_page(&page);
                 }
                 (ReadChunk::Rejected(rejection), _) => return Err(rejection.into()),
                 _ => return Err(Fault::UNEXPECTED_RESPONSE),

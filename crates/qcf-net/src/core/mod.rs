@@ -43,7 +43,7 @@ use self::conditions::Conditions;
 pub use self::device_sleep::simulate_device_sleep;
 pub use self::{
     collection::{PendingReceipt, draw_first_collection_ms, get_collection_interval},
-    envelope_preparation::EnvelopePlan,
+    envelope_preparation::{SubmissionPlan, SubmissionShape, WorkPool},
     envelope_upload::FreshTerms,
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},

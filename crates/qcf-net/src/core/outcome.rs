@@ -35,6 +35,11 @@ pub enum Refusal {
     /// Every batch that could hold the envelope is finished, and their verified manifests lack the record.
     #[error("the envelope missed its slot, whose verified manifest lacks the record")]
     NotInSlot,
+    /// A quorum accepted the envelope, and the verified manifest of its finished batch lacks the record.
+    #[error(
+        "the operators have abandoned the envelope's batch, whose verified manifest lacks the record"
+    )]
+    BatchAbandoned,
 }
 
 /// Why there is no receipt yet.

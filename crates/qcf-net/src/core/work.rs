@@ -34,6 +34,14 @@ pub struct WorkState {
     solutions: Vec<u32>,
 }
 
+/// The order in which counters are tested.
+#[derive(Clone, Copy)]
+enum CounterOrder {
+    Ascending,
+    /// Each evaluation draws its counter, so [`WorkState::next_counter`] only counts them.
+    Random,
+}
+
 /// The measured speed of this device, under its current load.
 #[derive(Clone, Copy, Debug)]
 pub struct WorkSpeed {
@@ -64,8 +72,9 @@ impl WorkSpeed {
             let start = tokio::time::Instant::now();
             let (state, end_counter) =
                 (WorkState::default(), difficulty / DIFFICULTY_PER_SAMPLE + 1);
+            let (challenge, order) = (Digest([0; 32]), CounterOrder::Ascending);
             let state =
-                run_round(&Digest([0; 32]), difficulty, state, end_counter, SAMPLE_DURATION);
+                run_round(&challenge, difficulty, order, state, end_counter, SAMPLE_DURATION);
             start.elapsed() / state.next_counter.max(1)
         };
         Self { time_per_evaluation: run_blocking(move || take_sample().min(take_sample())).await }
@@ -88,12 +97,32 @@ pub async fn solve_work(challenge: Digest, difficulty: u32) -> Option<Work> {
 pub async fn resume_work(
     challenge: Digest,
     difficulty: u32,
+    state: WorkState,
+    on_progress: impl FnMut(&WorkState),
+) -> Option<Work> {
+    run_rounds(challenge, difficulty, CounterOrder::Ascending, state, on_progress).await
+}
+
+/// Like [`resume_work`] from the start, with random counters. The result does not show the number of
+/// evaluations, so the duration gives the device's speed only with an error of 50%.
+pub(super) async fn solve_work_in_random_order(
+    challenge: Digest,
+    difficulty: u32,
+    on_progress: impl FnMut(&WorkState),
+) -> Option<Work> {
+    run_rounds(challenge, difficulty, CounterOrder::Random, WorkState::default(), on_progress).await
+}
+
+async fn run_rounds(
+    challenge: Digest,
+    difficulty: u32,
+    order: CounterOrder,
     mut state: WorkState,
     mut on_progress: impl FnMut(&WorkState),
 ) -> Option<Work> {
     while state.solutions.len() < SOLUTION_COUNT && state.next_counter < u32::MAX {
         state = run_blocking(move || {
-            run_round(&challenge, difficulty, state, u32::MAX, ROUND_DURATION)
+            run_round(&challenge, difficulty, order, state, u32::MAX, ROUND_DURATION)
         })
         .await;
         on_progress(&state);
@@ -105,6 +134,7 @@ pub async fn resume_work(
 fn run_round(
     challenge: &Digest,
     difficulty: u32,
+    order: CounterOrder,
     state: WorkState,
     end_counter: u32,
     duration: Duration,
@@ -116,6 +146,10 @@ fn run_round(
         let mut puzzle = Puzzle::new(challenge, difficulty);
         let increment = |counter: u32| (counter < end_counter).then(|| counter + 1);
         while let Ok(counter) = next_counter.fetch_update(Relaxed, Relaxed, increment) {
+            let counter = match order {
+                CounterOrder::Ascending => counter,
+                CounterOrder::Random => rand::random(),
+            };
             if puzzle.is_solution(counter) {
                 solutions.lock().push(counter);
             }
@@ -134,6 +168,7 @@ fn run_round(
     });
     let mut solutions = solutions.into_inner();
     solutions.sort_unstable();
+    solutions.dedup();
     WorkState { next_counter: next_counter.into_inner(), solutions }
 }
 
@@ -158,6 +193,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn work_in_random_order_is_valid_and_does_not_show_its_evaluation_count() {
+        let challenge = Digest([1; 32]);
+        let solve = async || solve_work_in_random_order(challenge, DIFFICULTY, |_| {}).await;
+        let (first, second) = (solve().await.unwrap(), solve().await.unwrap());
+        assert!(first.verify(&challenge, DIFFICULTY) && second.verify(&challenge, DIFFICULTY));
+        assert!(first != second && first.0[SOLUTION_COUNT - 1] > 1 << 20, "{first:?}");
+    }
+
+    #[tokio::test]
     async fn parallel_and_resumed_searches_find_the_solutions_of_one_thread() {
         for challenge in [1, 2, 3].map(|byte| Digest([byte; 32])) {
             let expected = Work::solve(&challenge, DIFFICULTY, || ControlFlow::Continue(()));
@@ -167,6 +211,7 @@ mod tests {
             let state = run_round(
                 &challenge,
                 DIFFICULTY,
+                CounterOrder::Ascending,
                 WorkState::default(),
                 end_counter,
                 ROUND_DURATION,

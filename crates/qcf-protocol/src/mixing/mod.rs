@@ -4,9 +4,11 @@
 mod acceptance;
 mod envelope;
 mod manifest;
+mod manifest_progress;
 mod manifest_reader;
 mod message;
 mod receipt;
+mod sent_submission;
 mod slot;
 mod state;
 mod tables;
@@ -18,10 +20,12 @@ pub use envelope::{
     WorkBeacon,
 };
 pub use manifest::{MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart};
+pub use manifest_progress::{ManifestProgress, ManifestQuery};
 pub use manifest_reader::{Manifest, ManifestReader, ManifestState};
 pub use message::{ManifestRange, MixingRequest, MixingResponse, SendTerms, VerifiedSendTerms};
 pub use qcf_mixnet::SealingSecret;
-pub use receipt::{ManifestMatch, ManifestProof, OpenedEnvelope, SentEnvelope};
+pub use receipt::{ManifestProof, OpenedEnvelope};
+pub use sent_submission::{ManifestMatch, SentSubmission};
 pub use slot::{BatchId, MixingSlot, compute_cover_count};
 pub use state::{KeyAnnouncement, MixingProof, MixingView, VerifiedMixingView};
 pub use tables::{Retention, TableKind, get_manifest_log};
@@ -36,8 +40,8 @@ use crate::{ServerIndex, roster::get_fault_limit};
 pub const BEACON_INTERVAL_MS: u64 = 10 * 60 * 1000;
 /// Blocks take work for this long from the start of its beacon's interval.
 pub const WORK_LIFETIME_MS: u64 = 8 * BEACON_INTERVAL_MS;
-/// The envelopes that a block takes together or not at all.
-pub const MAX_SUBMISSION_ENVELOPE_COUNT: usize = 4;
+/// The envelopes that a block takes together or not at all: a note of four records, and its backup.
+pub const MAX_SUBMISSION_ENVELOPE_COUNT: usize = 5;
 pub const MAX_BATCH_ROW_COUNT: u32 = qcf_mixnet::MAX_ROW_COUNT as u32;
 /// Leaves half of the largest batch for envelopes.
 pub const MAX_COVER_COUNT: u32 = MAX_BATCH_ROW_COUNT / 2;

@@ -12,8 +12,8 @@ use crate::{
         pad_preparation_time, resume_work,
     },
     send::{
-        content::SealedDraft,
         status::{EncodedEnvelope, MIX_ENVELOPE_SIZE, MixSecrets, MixSlot, StoredMixReceipt},
+        submission::SendContent,
     },
 };
 
@@ -23,9 +23,9 @@ pub async fn prepare_envelope(
     core: &Core,
     operation: &Operation,
     options: &SendOptions,
-    slot_limit: Option<(u64, InputError)>,
-    create_record: impl Fn(RecordBuilder) -> Result<SealedDraft, InputError>,
+    content: SendContent<'_>,
 ) -> Result<Result<PreparedSend, Refusal>, InputError> {
+    let slot_limit = content.get_slot_limit(&operation.get_network());
     let max_end_ms = slot_limit.as_ref().map_or(u64::MAX, |limit| limit.0);
     let mut search = SlotSearch::new(operation).with_max_end_ms(max_end_ms);
     let difficulty = operation.get_network().get_config().parameters.record_difficulty;
@@ -41,7 +41,11 @@ pub async fn prepare_envelope(
             (Err(refusal), _) => return Ok(Err(refusal)),
         };
         let (slot, offer_time) = (*offer.get_slot(), Instant::now());
-        let sealed_draft = create_record(RecordBuilder::new(checkpoint.get_network(), &slot))?;
+        if content.get_slot_count() > 1 {
+            return Err(InputError::SeveralRecordsUnsupported);
+        }
+        let builder = RecordBuilder::new(checkpoint.get_network(), &slot);
+        let sealed_draft = content.create_records(&[builder])?;
         let (ticket, difficulty) = (Ticket::generate(&mut rand::rng()), slot.record_difficulty);
         let work = resume_work(
             offer.compute_challenge(&ticket),
@@ -67,6 +71,7 @@ pub async fn prepare_envelope(
                     envelope: EncodedEnvelope(encode(&envelope)),
                     pending: transcode::<StoredMixReceipt>(&pending).into(),
                     privacy_warning: PrivacyWarning::from_slot(&slot),
+                    padding_start: Instant::now(),
                 }));
             }
             Ok(false) => {}

@@ -9,13 +9,15 @@ mod servers;
 
 use std::time::Duration;
 
-use qcf_protocol::{Schedule, ServerIndex, constants::SLOT_LIFETIME_MS};
+use parking_lot::Mutex;
+use qcf_protocol::{Schedule, ServerIndex, mixing::ManifestProgress};
 use tokio::time::Instant;
 
 use super::{
-    PrivacyWarning, RecordBuilder, SendOptions, SendStatus,
+    PrivacyWarning, SendOptions, SendStatus,
     content::SealedDraft,
     status::{EncodedEnvelope, PathState, PendingReceipt, SendEvent},
+    submission::SendContent,
 };
 use crate::{
     InputError,
@@ -26,12 +28,15 @@ use crate::{
 const MIN_MIX_WAIT_MS: u64 = 20_000;
 /// The same if the servers mix: f + 1 hops, of which f may follow a timeout.
 const MIN_SERVER_WAIT_MS: u64 = 120_000;
+const MAX_SHORT_SLOT_MS: u64 = 30_000;
 
 /// The result of one request for a receipt.
 pub(crate) struct Collected {
     pub outcome: Outcome,
     /// What to store if only this request has shown that the envelope is accepted.
     pub accepted: Option<PendingReceipt>,
+    /// Whether the submission has a backup, which is saved.
+    pub is_backup_saved: bool,
     pub traffic: Traffic,
 }
 
@@ -43,38 +48,38 @@ pub(super) struct PreparedSend {
     pub pending: PendingReceipt,
     /// That of the envelope's slot.
     pub privacy_warning: Option<PrivacyWarning>,
+    /// The time from which the upload's [padding](super::commit_padding) counts.
+    pub padding_start: Instant,
 }
 
-/// Selects a slot, does the work, and seals the result of `create_record`. It reports the steps up to
-/// [`SendProgress::Working`](super::SendProgress) to `options`. For `slot_limit`, see
-/// [`CheckedDraft::get_slot_limit`](super::content::CheckedDraft::get_slot_limit).
+/// Selects the slots, does the work, and seals `content`. It reports the steps up to
+/// [`SendProgress::Working`](super::SendProgress) to `options`.
 pub(super) async fn prepare_envelope(
     core: &Core,
     operation: &Operation,
     options: &SendOptions,
-    slot_limit: Option<(u64, InputError)>,
-    create_record: impl Fn(RecordBuilder) -> Result<SealedDraft, InputError>,
+    content: SendContent<'_>,
 ) -> Result<Result<PreparedSend, Refusal>, InputError> {
     // The client may learn only during the call that the servers have started to mix.
     let mut network = core.subscribe_to_network();
     let switch =
         async { drop(network.wait_for(|it| it.get_config().parameters.has_server_mixing).await) };
-    let prepare =
-        mix::prepare_envelope(core, operation, options, slot_limit.clone(), &create_record);
+    let prepare = mix::prepare_envelope(core, operation, options, content);
     tokio::select! {
         biased;
         () = switch => {}
         result = Box::pin(prepare) => return result,
     }
-    Box::pin(servers::prepare_envelope(core, operation, options, slot_limit, create_record)).await
+    Box::pin(servers::prepare_envelope(core, operation, options, content)).await
 }
 
 impl Collected {
     /// Returns what the profile does not have yet.
-    pub(super) fn to_event(&self) -> Option<SendEvent> {
+    pub(super) fn list_events(&self) -> Vec<SendEvent> {
         let acknowledgement =
             || self.accepted.clone().map(|it| SendEvent::Acknowledged(Box::new(it)));
-        SendEvent::from_outcome(&self.outcome).or_else(acknowledgement)
+        let event = SendEvent::from_outcome(&self.outcome).or_else(acknowledgement);
+        self.is_backup_saved.then_some(SendEvent::BackupSaved).into_iter().chain(event).collect()
     }
 }
 
@@ -104,11 +109,13 @@ impl PendingReceipt {
     }
 
     /// Asks once, and drops `guard` with the connection. `time_ms` is an agreed time that has passed.
-    /// The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole slot.
+    /// The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole slot. A download
+    /// continues `progress`, which stays valid if the future is dropped.
     pub(crate) async fn collect_receipt<G>(
         &self,
         core: &Core,
         time_ms: u64,
+        progress: &Mutex<ManifestProgress>,
         guard: G,
     ) -> Collected {
         match &self.state {
@@ -116,10 +123,12 @@ impl PendingReceipt {
                 let pending = mix::load_pending_receipt(slot, self.due_ms, secrets);
                 let (outcome, traffic) =
                     core.collect_receipt_with_guard(&pending, time_ms, guard).await;
-                Collected { outcome, accepted: None, traffic }
+                Collected { outcome, accepted: None, is_backup_saved: false, traffic }
             }
             PathState::Servers(state) => {
-                Box::pin(servers::collect_receipt(core, state, self.due_ms, time_ms, guard)).await
+                let due_ms = self.due_ms;
+                Box::pin(servers::collect_receipt(core, state, due_ms, time_ms, progress, guard))
+                    .await
             }
         }
     }
@@ -129,13 +138,24 @@ impl PendingReceipt {
     pub fn list_signers(&self) -> Option<Vec<ServerIndex>> {
         match &self.state {
             PathState::Mix(..) => None,
-            PathState::Servers(state) => servers::load_envelope(state)?.list_signers(),
+            PathState::Servers(state) => servers::load_submission(state)?.list_signers(),
         }
     }
 
     /// Returns whether its slot's manifests will prove the record saved or refused.
     pub(super) fn has_manifest(&self) -> bool {
         matches!(self.state, PathState::Servers(_))
+    }
+
+    /// Returns whether its delivery takes only seconds, so that a person can wait for the receipt.
+    pub fn has_short_slot(&self) -> bool {
+        let slot_ms = self.get_slot_range_ms();
+        slot_ms.end - slot_ms.start <= MAX_SHORT_SLOT_MS
+    }
+
+    /// Returns whether the submission holds the backup of its request.
+    pub(super) fn has_backup(&self) -> bool {
+        matches!(&self.state, PathState::Servers(state) if state.has_backup)
     }
 
     /// Returns how long a send waits for a receipt after it is due.
@@ -151,7 +171,7 @@ impl PendingReceipt {
     pub(super) fn get_upload_deadline_ms(&self) -> u64 {
         match &self.state {
             PathState::Mix(slot, _) => mix::load_slot(slot).get_upload_deadline_ms(),
-            PathState::Servers(state) => state.end_ms,
+            PathState::Servers(state) => state.upload_deadline_ms,
         }
     }
 
@@ -160,13 +180,14 @@ impl PendingReceipt {
         crate::core::get_collection_interval(self.get_slot_range_ms(), time_ms)
     }
 
-    /// Returns whether an honest network has the receipt by agreed time `time_ms`, or never will.
+    /// Returns whether an honest entry mix has the receipt by agreed time `time_ms`, or never will. No f
+    /// servers can withhold a manifest, so its requests need no limit.
     pub(super) fn is_overdue(&self, schedule: &Schedule, time_ms: u64) -> bool {
         match &self.state {
             PathState::Mix(slot, secrets) => {
                 mix::load_pending_receipt(slot, self.due_ms, secrets).is_overdue(schedule, time_ms)
             }
-            PathState::Servers(state) => time_ms > state.end_ms + SLOT_LIFETIME_MS,
+            PathState::Servers(_) => false,
         }
     }
 }

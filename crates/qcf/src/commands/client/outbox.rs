@@ -227,7 +227,7 @@ fn render_entry(entry: &OutboxEntry, details: &EntryDetails, network: &Network) 
         "outcome": outcome,
         "final": entry.status.is_final(),
         "is_accepted": entry.status.is_accepted_with(details.backup_status),
-        "is_backed_up": details.backup_status.map(|status| status == BackupStatus::Saved),
+        "is_backed_up": details.backup_status.map(BackupStatus::is_agreed),
         "search_result": search_text,
         "receipt_due_ms": entry.status.get_pending_receipt().map(|pending| pending.due_ms),
         "address": entry.address,

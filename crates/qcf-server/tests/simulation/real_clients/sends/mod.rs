@@ -1,5 +1,6 @@
 //! The real client sends through real replicas that mix.
 
+mod backups;
 mod lying_servers;
 mod outages;
 mod outcomes;
@@ -37,6 +38,12 @@ impl Interceptor for RequestLog {
     }
 }
 
+impl RequestLog {
+    fn count(&self, predicate: impl Fn(&Request) -> bool) -> usize {
+        self.0.lock().iter().filter(|request| predicate(request)).count()
+    }
+}
+
 fn get_address() -> Address {
     Address::parse("ada@news.example").unwrap()
 }
@@ -47,6 +54,10 @@ fn create_draft(note: &str) -> Draft {
 
 fn is_upload(request: &Request) -> bool {
     matches!(request, Request::Mixing(it) if matches!(**it, MixingRequest::Submit(_)))
+}
+
+fn is_manifest_request(request: &Request) -> bool {
+    matches!(request, Request::Mixing(it) if matches!(**it, MixingRequest::FindManifests { .. }))
 }
 
 #[track_caller]

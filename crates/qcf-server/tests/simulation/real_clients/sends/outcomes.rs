@@ -12,10 +12,10 @@ use super::*;
 
 /// Loses every upload, or with `is_forwarded` only its acceptance, until `is_healed`.
 #[derive(Default)]
-struct LostUploads {
-    is_forwarded: bool,
-    is_healed: AtomicBool,
-    uploads: Mutex<Vec<Request>>,
+pub(super) struct LostUploads {
+    pub is_forwarded: bool,
+    pub is_healed: AtomicBool,
+    pub uploads: Mutex<Vec<Request>>,
 }
 
 impl Interceptor for LostUploads {
@@ -40,7 +40,7 @@ impl Interceptor for LostManifests {
     fn forward_request(&self, _: usize, request: &Request) -> bool {
         self.has_read_mailbox
             .fetch_or(matches!(request, Request::Read(ReadRequest::Mailbox(_))), Relaxed);
-        !matches!(request, Request::Mixing(it) if matches!(**it, MixingRequest::FindManifests { .. }))
+        !is_manifest_request(request)
     }
 }
 
