@@ -17,6 +17,8 @@ const REQUEST_TIMEOUT_MS: u64 = 1500;
 
 #[derive(Default)]
 pub struct Clients {
+    /// How far true time is ahead of simulated time. See [`Cluster::skip_time`].
+    pub skipped_ms: u64,
     /// Submitted until its epoch starts.
     pub change: Option<Change>,
     /// Released at the end of each slot.
@@ -49,6 +51,19 @@ impl Clients {
 }
 
 impl Cluster {
+    /// Steps the wall clocks of all servers and clients forward together, as an outage would.
+    pub fn skip_time(&mut self, duration_ms: u64) {
+        self.clients.skipped_ms += duration_ms;
+        for server in 0..self.servers.len() {
+            self.set_clock_offset(server, self.clients.skipped_ms as i64);
+        }
+    }
+
+    /// Returns what a correct wall clock shows.
+    pub fn get_true_time_ms(&self) -> u64 {
+        self.get_time_ms() + self.clients.skipped_ms
+    }
+
     pub fn run_clients(&mut self) {
         let now_ms = self.get_time_ms();
         for (deadline_ms, mut request) in std::mem::take(&mut self.clients.requests) {
@@ -154,7 +169,7 @@ impl Cluster {
 
     /// Returns a new record with valid work.
     pub fn create_submission(&mut self) -> Submission {
-        let terms = self.network.get_work_terms_at(self.get_time_ms()).unwrap();
+        let terms = self.network.get_work_terms_at(self.get_true_time_ms()).unwrap();
         let (log, record) = self.create_record(terms.period, terms.expiry_s);
         self.add_work(Submission { log, record, work: None })
     }

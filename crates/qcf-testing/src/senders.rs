@@ -210,7 +210,8 @@ impl Cluster {
             for (index, (log, record)) in send.records.iter().enumerate() {
                 let read_log = || {
                     let checkpoint = tip.checkpoint.clone().verify(&self.network).unwrap();
-                    let proof = tip.get_ledger().prove_head(*log).unwrap();
+                    // A period within an outage has no table.
+                    let Some(proof) = tip.get_ledger().prove_head(*log) else { return Vec::new() };
                     read_records(replica, &proof.verify(&self.network, &checkpoint, *log).unwrap())
                 };
                 let records = logs.entry(*log).or_insert_with(read_log);

@@ -24,6 +24,9 @@ use rand::{
 
 const DEFAULT_SEEDS: [Range<u64>; 2] = [0..25, 50_020..50_045];
 const BYZANTINE_MIXING_SEEDS: Range<u64> = 0..8;
+const OUTAGE_SEEDS: Range<u64> = 0..12;
+/// More outages could exceed the limit on extended periods.
+const OUTAGE_COUNT: usize = 3;
 /// The seeds that one test runs at once.
 const MAX_THREAD_COUNT: usize = 6;
 const FAULT_COUNT: usize = 20;
@@ -125,6 +128,27 @@ fn delivers_every_accepted_envelope_with_byzantine_servers_after_random_faults()
 }
 
 #[test]
+fn delivers_every_accepted_envelope_across_clock_jumps_and_period_ends() {
+    run_listed_seeds(list_seeds(OUTAGE_SEEDS), |seed| {
+        let setup = Setup { seed, ..Setup::for_mixing(create_setup(seed).roster_size) };
+        setup.run(async |cluster| {
+            cluster.start_sends(1).await;
+            let mut injector = Injector::default();
+            for _ in 0..OUTAGE_COUNT {
+                injector.inject_faults(cluster, 2).await;
+                start_random_sends(cluster).await;
+                let delay_ms = cluster.rng.random_range(0..3000);
+                cluster.run_for(delay_ms).await;
+                skip_random_time(cluster).await;
+            }
+            injector.inject_faults(cluster, 2).await;
+            run_faults(cluster, 0).await;
+            cluster.wait_for_deliveries(120_000).await;
+        });
+    });
+}
+
+#[test]
 fn a_seed_replays_the_same_run() {
     let run = || {
         create_setup(1000).run(async |cluster| {
@@ -179,47 +203,25 @@ fn create_setup(seed: u64) -> Setup {
 }
 
 async fn inject_faults(cluster: &mut Cluster, fault_count: usize) {
-    use Fault::*;
-    let weights = [
-        (Crash, 3),
-        (Restart, 3),
-        (Pause, 2),
-        (CrashEverywhere, 1),
-        (StartEverywhere, 4),
-        (Partition, 2),
-        (CutRandomLinks, 1),
-        (DelayAndLose, 2),
-        (HealNetwork, 5),
-        (TakeBackup, 2),
-        (WipeData, 2),
-        (RestoreData, 2),
-        (RestoreImage, 1),
-        (FlipBit, 1),
-        (FlipLogBit, 2),
-        (ChangeParameters, 2),
-        (ReplaceServer, 1),
-    ];
-    let mut injector = Injector::default();
-    for _ in 0..fault_count {
-        let duration_ms = match cluster.rng.random_range(0..10) {
-            0 => 14_000,
-            1..=3 => 200,
-            _ => 2500,
-        };
-        let duration_ms = cluster.rng.random_range(0..duration_ms);
-        if cluster.setup.has_server_mixing {
-            start_random_sends(cluster).await;
+    Injector::default().inject_faults(cluster, fault_count).await;
+}
+
+/// Steps all clocks to just before a period's end, or by an hour to three months. In half of the cases every
+/// server loses power meanwhile.
+async fn skip_random_time(cluster: &mut Cluster) {
+    let (schedule, time_ms) = (cluster.network.get_schedule(), cluster.get_true_time_ms());
+    let remaining_ms = schedule.get_period_end_ms(schedule.get_period(time_ms)) - time_ms;
+    let duration_ms = match cluster.rng.random_ratio(2, 5) {
+        true => remaining_ms.saturating_sub(cluster.rng.random_range(0..8000)),
+        false => [1, 24, 31 * 24, 92 * 24].choose(&mut cluster.rng).unwrap() * 3_600_000,
+    };
+    println!("{} ms: the clocks skip {duration_ms} ms", cluster.get_time_ms());
+    cluster.skip_time(duration_ms);
+    if cluster.rng.random() {
+        for server in 0..cluster.servers.len() {
+            stop_randomly(cluster, server).await;
         }
-        cluster.run_for(duration_ms).await;
-        let server = *cluster.list_members().choose(&mut cluster.rng).unwrap();
-        let (fault, _) = weights.choose_weighted(&mut cluster.rng, |(_, weight)| *weight).unwrap();
-        println!(
-            "{} ms, height {}: {fault:?}, server {server}",
-            cluster.get_time_ms(),
-            cluster.get_height()
-        );
-        cluster.audit_server(server);
-        injector.inject_fault(cluster, *fault, server).await;
+        start_everywhere(cluster).await;
     }
 }
 
@@ -328,6 +330,51 @@ async fn stop_randomly(cluster: &mut Cluster, server: usize) {
 }
 
 impl Injector {
+    async fn inject_faults(&mut self, cluster: &mut Cluster, fault_count: usize) {
+        use Fault::*;
+        let weights = [
+            (Crash, 3),
+            (Restart, 3),
+            (Pause, 2),
+            (CrashEverywhere, 1),
+            (StartEverywhere, 4),
+            (Partition, 2),
+            (CutRandomLinks, 1),
+            (DelayAndLose, 2),
+            (HealNetwork, 5),
+            (TakeBackup, 2),
+            (WipeData, 2),
+            (RestoreData, 2),
+            (RestoreImage, 1),
+            (FlipBit, 1),
+            (FlipLogBit, 2),
+            (ChangeParameters, 2),
+            (ReplaceServer, 1),
+        ];
+        for _ in 0..fault_count {
+            let duration_ms = match cluster.rng.random_range(0..10) {
+                0 => 14_000,
+                1..=3 => 200,
+                _ => 2500,
+            };
+            let duration_ms = cluster.rng.random_range(0..duration_ms);
+            if cluster.setup.has_server_mixing {
+                start_random_sends(cluster).await;
+            }
+            cluster.run_for(duration_ms).await;
+            let server = *cluster.list_members().choose(&mut cluster.rng).unwrap();
+            let (fault, _) =
+                weights.choose_weighted(&mut cluster.rng, |(_, weight)| *weight).unwrap();
+            println!(
+                "{} ms, height {}: {fault:?}, server {server}",
+                cluster.get_time_ms(),
+                cluster.get_height()
+            );
+            cluster.audit_server(server);
+            self.inject_fault(cluster, *fault, server).await;
+        }
+    }
+
     async fn inject_fault(&mut self, cluster: &mut Cluster, fault: Fault, server: usize) {
         let (server_count, rng) = (cluster.servers.len(), &mut cluster.rng);
         let links = (0..server_count)
@@ -337,7 +384,7 @@ impl Injector {
             Fault::Pause => cluster.set_paused(server, true),
             Fault::Restart => {
                 let offset_ms = rng.random_range(0..300);
-                cluster.set_clock_offset(server, offset_ms);
+                cluster.set_clock_offset(server, cluster.clients.skipped_ms as i64 + offset_ms);
                 stop_randomly(cluster, server).await;
                 cluster.start_server(server).await;
             }

@@ -46,9 +46,8 @@ fn get_header(cluster: &Cluster) -> Header {
 }
 
 /// Steps every clock to `elapsed_ms` after the start of the network.
-fn set_clocks(cluster: &Cluster, elapsed_ms: u64) {
-    let offset_ms = (START_MS + elapsed_ms - cluster.get_time_ms()) as i64;
-    (0..cluster.servers.len()).for_each(|server| cluster.set_clock_offset(server, offset_ms));
+fn set_clocks(cluster: &mut Cluster, elapsed_ms: u64) {
+    cluster.skip_time(START_MS + elapsed_ms - cluster.get_true_time_ms());
 }
 
 /// Like [`set_clocks`], and waits for a block of that time.
