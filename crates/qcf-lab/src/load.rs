@@ -7,7 +7,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use qcf_client::{
     core::{Core, FetchEvent, FetchPlan, Freshness, Timing},
@@ -15,7 +15,7 @@ use qcf_client::{
     transport::{Pooling, RelayTransport},
 };
 use qcf_crypto::Digest;
-use qcf_protocol::{Address, LogId, Network, record::compute_record_id};
+use qcf_protocol::{Address, LogId, Network, Record, SavedProof, record::compute_record_id};
 use serde::Serialize;
 use tokio::{
     task::JoinSet,
@@ -24,7 +24,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    send::{CoverPool, reserve_slot},
+    cover_pool::CoverPool,
+    send::{Delivery, PendingSend, Sender, plan_send},
+    separate_mixes::send::reserve_slot,
     transport::create_relay_transport,
 };
 
@@ -35,7 +37,7 @@ const MAX_BACKLOG_COUNT: u64 = 128;
 
 struct Load {
     /// Sends share connections, and each fetch opens its own.
-    send_core: Core,
+    sender: Sender,
     fetch_core: Core,
     cover: CoverPool,
     receipt_positions: Mutex<BTreeMap<LogId, u64>>,
@@ -80,7 +82,7 @@ pub async fn run_load(network: Network, sends_per_s: u32, fetches_per_s: u32) ->
     let create_core =
         |transport| Core::new(network.clone(), Arc::new(transport), Timing::default());
     let load = Arc::new(Load {
-        send_core: create_core(create_relay_transport(&network)),
+        sender: Sender::new(create_core(create_relay_transport(&network))),
         fetch_core: create_core(RelayTransport::new(network.get_relays(), Pooling::PerOperation)),
         cover: CoverPool::generate(),
         receipt_positions: Mutex::default(),
@@ -130,31 +132,59 @@ impl Load {
 
     async fn send_record(&self, line: &mut Line) -> Result<()> {
         line.outcome = "refused";
-        let operation = self.send_core.start_operation();
-        let reserved = reserve_slot(&operation).await?;
-        let slot = *reserved.offer.get_slot();
-        let mailbox = self.select_log(&draw_address(), slot.period).mailbox;
-        let (log, record) = self.cover.create_record(&slot, mailbox);
-        let id = compute_record_id(log, &record.hash_leaf());
-        let send = reserved.seal_record((log, record));
-        let result = send.upload(&operation).await;
-        drop(operation);
-        let (end_s, is_accepted) = (get_unix_time_s(), result.is_ok());
-        line.upload = Some(Upload { id, log, end_s, slot_end_ms: slot.end_ms, is_accepted });
-        result.or_else(|error| if error.was_sent { Ok(()) } else { Err(error) })?;
-        line.outcome = "unknown";
+        let send = async {
+            match self.sender.get_core().get_network().get_config().parameters.has_server_mixing {
+                true => self.send_to_servers(line).await,
+                false => self.send_to_mixes(line).await,
+            }
+        };
         let deadline = async {
             self.stop.cancelled().await;
             sleep(DRAIN_TIMEOUT).await
         };
-        let receipt = tokio::select! {
-            receipt = send.collect_receipt(&self.send_core, || {}) => receipt?,
-            () = deadline => anyhow::bail!("the slot is unanswered {DRAIN_TIMEOUT:?} after the stop"),
+        let SavedProof { log, position, .. } = tokio::select! {
+            proof = send => proof?,
+            () = deadline => bail!("the slot is unanswered {DRAIN_TIMEOUT:?} after the stop"),
         };
-        let position = receipt.get_proof().position;
         (line.outcome, line.position) = ("saved", Some(position));
         self.receipt_positions.lock().insert(log, position);
         Ok(())
+    }
+
+    async fn send_to_servers(&self, line: &mut Line) -> Result<SavedProof> {
+        let operation = self.sender.get_core().start_operation();
+        let plan = plan_send(&operation).await?;
+        let slot = plan.list_slots()[0];
+        let record = self.create_record(slot.period, slot.expiry_s);
+        let mut send = PendingSend::seal(plan, record);
+        let result = self.sender.submit_envelope(&operation, &mut send).await;
+        drop(operation);
+        line.upload = Some(Upload::new(record, slot.end_ms, send.is_accepted()));
+        result?;
+        line.outcome = "unknown";
+        let Delivery::Saved(proof, _) = self.sender.wait_for_delivery(&send).await? else {
+            line.outcome = "refused";
+            bail!("the manifests of the slot lack the record");
+        };
+        Ok(*proof)
+    }
+
+    async fn send_to_mixes(&self, line: &mut Line) -> Result<SavedProof> {
+        let operation = self.sender.get_core().start_operation();
+        let reserved = reserve_slot(&operation).await?;
+        let slot = *reserved.offer.get_slot();
+        let record = self.create_record(slot.period, slot.expiry_s);
+        let send = reserved.seal_record(record);
+        let result = send.upload(&operation).await;
+        drop(operation);
+        line.upload = Some(Upload::new(record, slot.end_ms, result.is_ok()));
+        result.or_else(|error| if error.was_sent { Ok(()) } else { Err(error) })?;
+        line.outcome = "unknown";
+        Ok(send.collect_receipt(self.sender.get_core()).await?.get_proof().clone())
+    }
+
+    fn create_record(&self, period: u32, expiry_s: u32) -> (LogId, Record) {
+        self.cover.create_record(period, expiry_s, self.select_log(&draw_address(), period).mailbox)
     }
 
     async fn fetch_mailbox(&self, line: &mut Line) -> Result<()> {
@@ -192,9 +222,16 @@ impl Load {
     }
 
     fn select_log(&self, address: &Address, period: u32) -> LogId {
-        let network = self.send_core.get_network();
+        let network = self.sender.get_core().get_network();
         let layout = network.get_config().parameters.get_layout(period);
         LogId { period, mailbox: layout.get_mailbox(&network.select_mailbox(address)) }
+    }
+}
+
+impl Upload {
+    fn new((log, record): (LogId, Record), slot_end_ms: u64, is_accepted: bool) -> Self {
+        let id = compute_record_id(log, &record.hash_leaf());
+        Self { id, log, end_s: get_unix_time_s(), slot_end_ms, is_accepted }
     }
 }
 

@@ -1,23 +1,33 @@
-//! A send through the mixes without a profile, by the client's own calls and schedule.
+//! Sends without a profile, by the client's own calls. The senders of a batch share its manifest.
 
-use std::time::Duration;
+use std::{
+    collections::HashMap,
+    num::NonZero,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail};
-use qcf_client::core::{
-    Core, FreshCheckpoint, OfferError, Operation, Outcome, PendingReceipt, Refusal, SlotSearch,
-    UploadError, draw_first_collection_ms, get_collection_interval, solve_work,
+use parking_lot::Mutex;
+use qcf_client::{
+    blocking::run_blocking,
+    core::{
+        Core, FreshCheckpoint, Operation, Outcome, Refusal, SubmissionPlan, SubmissionShape,
+        WorkPool,
+    },
 };
-use qcf_crypto::{
-    ibe::{Ephemeral, G1Bytes},
-    work::Work,
-};
+use qcf_crypto::work::Work;
 use qcf_protocol::{
-    LogId, Receipt, Record, Slot, SlotSettings,
-    constants::UPLOAD_GRACE_MS,
-    envelope::{Envelope, Ticket, VerifiedOffer},
+    Inclusion, LogId, Record, SavedProof, SlotSettings,
+    mixing::{BatchId, Manifest, ManifestMatch, SentSubmission, get_threshold},
 };
-use rand::seq::IndexedRandom;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::{Instant, sleep},
+};
 
 use crate::trace::FREE_RECORD_DIFFICULTY;
 
@@ -25,144 +35,193 @@ use crate::trace::FREE_RECORD_DIFFICULTY;
 pub const FREE_SETTINGS: SlotSettings =
     SlotSettings { record_difficulty: FREE_RECORD_DIFFICULTY, ..SlotSettings::LOCAL };
 pub const FREE_WORK: Work = Work([0, 1, 2, 3]);
-const POINT_COUNT: usize = 256;
+/// The resolution of the time at which a batch is seen to be finished.
+const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Each sender without an acceptance asks by herself.
+const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A hop of a small batch takes 10 round trips, and the turn of a faulty author up to 30.
+const DELIVERY_ROUND_TRIPS_PER_HOP: u32 = 60;
+/// A whole batch searches its manifest at once, and must leave cores for the other operations.
+const CORES_PER_SEARCH: usize = 4;
 
-/// A sealed record, and what collects its receipt.
-pub struct SealedSend {
-    pending: PendingReceipt,
-    envelope: Envelope,
+/// An envelope that may have left its sender.
+pub struct PendingSend {
+    envelope: SentSubmission,
     slot_end: Instant,
+    /// `None` until the envelope is accepted.
+    batch: Option<Arc<SharedBatch>>,
 }
 
-/// Valid ephemeral points, for records that cost the servers and the phones as much as real ones,
-/// and the lab almost nothing. A phone pairs each record's point, whether or not it repeats.
-pub struct CoverPool(Vec<G1Bytes>);
-
-/// A slot whose entry waits for the envelope with `ticket`.
-pub struct ReservedSlot {
-    checkpoint: FreshCheckpoint,
-    pub offer: VerifiedOffer,
-    ticket: Ticket,
-    work: Work,
+/// Submits envelopes and learns their outcomes.
+pub struct Sender {
+    core: Core,
+    batches: Mutex<HashMap<BatchId, Weak<SharedBatch>>>,
+    search_permits: Semaphore,
 }
 
-/// The first steps of a send.
-pub async fn reserve_slot(operation: &Operation) -> Result<ReservedSlot> {
-    let mut search = SlotSearch::new(operation);
-    loop {
-        let (checkpoint, offer) =
-            search.find_offer(|_| Duration::ZERO).await.map_err(summarize_refusal)?;
-        let (slot, ticket) = (offer.get_slot(), Ticket::generate(&mut rand::rng()));
-        let work = match slot.record_difficulty {
-            FREE_RECORD_DIFFICULTY => Some(FREE_WORK),
-            difficulty => solve_work(offer.compute_challenge(&ticket), difficulty).await,
-        };
-        let work = work.context("the puzzle has no solution")?;
-        if search.reserve_slot(slot, &ticket, work).await.map_err(summarize_refusal)? {
-            return Ok(ReservedSlot { checkpoint, offer, ticket, work });
-        }
-    }
+pub enum Delivery {
+    /// With the time at which its manifest was verified.
+    Saved(Box<SavedProof>, Instant),
+    /// The manifests of its slot lack the record.
+    Absent,
 }
 
-/// For a flooder, who uploads without reservations.
-pub async fn get_offer(operation: &Operation) -> Result<(FreshCheckpoint, VerifiedOffer)> {
-    Ok(SlotSearch::new(operation).find_offer(|_| Duration::ZERO).await?)
+#[derive(Default)]
+struct SharedBatch {
+    /// With the time of its verification. `None` if the servers have deleted it.
+    manifest: OnceCell<Option<(Arc<Manifest>, Instant)>>,
+    has_receipt: AtomicBool,
 }
 
-/// The text names no server or slot, so that reports can count equal ones.
-fn summarize_refusal(refusal: Refusal) -> anyhow::Error {
-    match refusal {
+/// Returns how long after its slot's end a batch of a few rows may take, with f faulty servers.
+pub fn compute_delivery_timeout(server_count: usize, round_trip: Duration) -> Duration {
+    let hop_count = get_threshold(server_count) as u32;
+    MIN_DELIVERY_TIMEOUT + round_trip * DELIVERY_ROUND_TRIPS_PER_HOP * hop_count
+}
+
+/// Gets the terms and does the work. An error names no server, so that reports can count equal ones.
+pub async fn plan_send(operation: &Operation) -> Result<SubmissionPlan> {
+    let (shape, pool) = (SubmissionShape::SINGLE, &mut WorkPool::default());
+    let plan = operation.plan_submission(shape, u64::MAX, pool, |_| Duration::ZERO, drop).await;
+    plan.map_err(|refusal| match refusal {
         Refusal::NeverSent(error) => anyhow!("no server gave {}", error.subject),
-        Refusal::NoOffer(OfferError::NotReserved { .. }) => {
-            anyhow!(refusal).context("no mix took a reservation")
+        _ => anyhow!(refusal).context("no slot was open for long enough, or had a key"),
+    })
+}
+
+impl PendingSend {
+    pub fn seal(plan: SubmissionPlan, record: (LogId, Record)) -> Self {
+        let (checkpoint, envelope) = plan.seal(vec![record]);
+        Self::new(&checkpoint, envelope)
+    }
+
+    pub fn new(checkpoint: &FreshCheckpoint, envelope: SentSubmission) -> Self {
+        Self {
+            slot_end: checkpoint.to_instant(envelope.get_first_slot().end_ms),
+            envelope,
+            batch: None,
         }
-        _ => anyhow!(refusal).context("no mix gave an offer"),
-    }
-}
-
-impl ReservedSlot {
-    pub fn seal_record(self, record: (LogId, Record)) -> SealedSend {
-        SealedSend::with_work(&self.checkpoint, &self.offer, record, self.ticket, self.work)
-    }
-}
-
-impl SealedSend {
-    /// For a network with [`FREE_SETTINGS`].
-    pub fn new(
-        checkpoint: &FreshCheckpoint,
-        offer: &VerifiedOffer,
-        record: (LogId, Record),
-    ) -> Self {
-        Self::with_work(checkpoint, offer, record, Ticket::generate(&mut rand::rng()), FREE_WORK)
     }
 
-    pub fn with_work(
-        checkpoint: &FreshCheckpoint,
-        offer: &VerifiedOffer,
-        (log, record): (LogId, Record),
-        ticket: Ticket,
-        work: Work,
-    ) -> Self {
-        let (slot, (envelope, key)) =
-            (*offer.get_slot(), offer.seal(&ticket, work, log, &record, &mut rand::rng()));
-        let pending = PendingReceipt::new(slot, ticket, key, &mut rand::rng());
-        Self { pending, envelope, slot_end: checkpoint.to_instant(slot.end_ms) }
+    pub fn is_accepted(&self) -> bool {
+        self.batch.is_some()
     }
 
-    /// Makes this send collect its receipt as if its slot had the default length.
-    pub fn use_default_schedule(&mut self) {
-        let slot = &mut self.pending.slot;
-        slot.start_ms = slot.end_ms - u64::from(SlotSettings::DEFAULT.slot_s) * 1000;
-        self.pending.due_ms =
-            draw_first_collection_ms(slot.start_ms..slot.end_ms, &mut rand::rng());
-    }
-
-    pub async fn upload(&self, operation: &Operation) -> Result<(), UploadError> {
-        let slot = &self.pending.slot;
-        let deadline =
-            self.slot_end + Duration::from_millis(slot.get_upload_deadline_ms() - slot.end_ms);
-        operation.upload_envelope(&self.envelope, deadline).await
-    }
-
-    /// Returns when a sender stops waiting, and reports an unknown outcome.
-    pub fn get_deadline(&self, core: &Core) -> Instant {
-        let slot_length_ms = self.pending.slot.end_ms - self.pending.slot.start_ms;
+    pub fn get_slot_end(&self) -> Instant {
         self.slot_end
-            + Duration::from_millis(UPLOAD_GRACE_MS + slot_length_ms / 4)
-            + core.get_timing().timeout
     }
 
-    /// Asks while the slot is unanswered, however long that takes. `count_call` runs before each call.
-    pub async fn collect_receipt(
+    /// Returns an agreed time that has passed.
+    fn estimate_time_ms(&self) -> u64 {
+        let now = Instant::now();
+        (self.envelope.get_first_slot().end_ms + (now - self.slot_end).as_millis() as u64)
+            .saturating_sub((self.slot_end - now).as_millis() as u64)
+    }
+}
+
+impl Sender {
+    pub fn new(core: Core) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let search_permits = Semaphore::new(core_count.div_ceil(CORES_PER_SEARCH));
+        Self { core, batches: Mutex::default(), search_permits }
+    }
+
+    pub fn get_core(&self) -> &Core {
+        &self.core
+    }
+
+    /// Returns [`compute_delivery_timeout`] for this sender's network.
+    pub fn get_delivery_timeout(&self) -> Duration {
+        let server_count = self.core.get_network().get_config().roster.members.len();
+        compute_delivery_timeout(server_count, self.core.get_timing().round_trip)
+    }
+
+    /// Repeats the envelope until it is accepted or its slot ends. Fails only if no byte of it was sent.
+    pub async fn submit_envelope(
         &self,
-        core: &Core,
-        mut count_call: impl FnMut(),
-    ) -> Result<Receipt> {
-        let slot = &self.pending.slot;
-        sleep_until(self.slot_end + Duration::from_millis(self.pending.due_ms - slot.end_ms)).await;
+        operation: &Operation,
+        send: &mut PendingSend,
+    ) -> Result<()> {
+        match operation.submit_envelopes(&send.envelope, send.slot_end).await {
+            Ok(accepted) => {
+                let query = accepted.get_manifest_query(0);
+                let id = BatchId { slot: query.slot.number, index: query.first_index };
+                send.batch = Some(self.share_batch(id));
+                send.envelope = accepted;
+                Ok(())
+            }
+            Err(error) if error.was_sent => Ok(()),
+            Err(error) => Err(error).context("the envelope was not sent"),
+        }
+    }
+
+    /// Waits until the batch of `send` is finished, however long that takes.
+    pub async fn wait_for_delivery(&self, send: &PendingSend) -> Result<Delivery> {
+        // Boxed, because a whole slot's sends wait in this function at once.
+        let Some(batch) = &send.batch else { return Box::pin(self.resolve_envelope(send)).await };
+        let manifest = batch.manifest.get_or_init(|| Box::pin(self.download_manifest(send))).await;
+        let (manifest, time) = manifest.clone().context("the servers have deleted the manifest")?;
+        let _permit = self.search_permits.acquire().await?;
+        let is_first = !batch.has_receipt.swap(true, Ordering::Relaxed);
+        let (envelope, network) = (send.envelope.clone(), self.core.get_network());
+        run_blocking(move || {
+            let mut proof = match envelope.search_manifest(0, &manifest) {
+                ManifestMatch::Saved(proof) => proof,
+                ManifestMatch::Absent => return Ok(Delivery::Absent),
+                ManifestMatch::Ambiguous => bail!("two records have the fingerprint"),
+            };
+            // The opened envelope matters only to a third party, and costs a pairing to verify.
+            if let (false, Inclusion::Manifest(inclusion)) = (is_first, &mut proof.inclusion) {
+                inclusion.envelope = None;
+            }
+            let checkpoint = manifest.get_view().get_checkpoint().clone();
+            proof.clone().verify_under(&network, checkpoint).context("the receipt is invalid")?;
+            Ok(Delivery::Saved(proof, time))
+        })
+        .await
+    }
+
+    fn share_batch(&self, id: BatchId) -> Arc<SharedBatch> {
+        let mut batches = self.batches.lock();
+        batches.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let batch = Arc::default();
+            batches.retain(|_, other| other.strong_count() > 0);
+            batches.insert(id, Arc::downgrade(&batch));
+            batch
+        })
+    }
+
+    async fn download_manifest(&self, send: &PendingSend) -> Option<(Arc<Manifest>, Instant)> {
+        let (query, progress) = (send.envelope.get_manifest_query(0), Mutex::default());
         loop {
-            count_call();
-            let now_ms = slot.end_ms + self.slot_end.elapsed().as_millis() as u64;
-            // Boxed, because a whole slot's sends wait in this function at once.
-            match Box::pin(core.collect_receipt(&self.pending, now_ms)).await.0 {
-                Outcome::Saved(receipt) => return Ok(*receipt),
-                Outcome::Unknown(_) => {
-                    sleep(get_collection_interval(slot.start_ms..slot.end_ms, now_ms)).await
-                }
-                _ => bail!("the mixes returned no valid receipt"),
+            let operation = self.core.start_operation();
+            match operation.download_manifest(&query, send.estimate_time_ms(), &progress).await {
+                Ok(Ok(manifest)) => return Some((Arc::new(manifest), Instant::now())),
+                Ok(Err(Outcome::Unresolvable)) => return None,
+                _ => sleep(MANIFEST_POLL_INTERVAL).await,
             }
         }
     }
-}
 
-impl CoverPool {
-    pub fn generate() -> Self {
-        Self((0..POINT_COUNT).map(|_| Ephemeral::generate(&mut rand::rng()).get_point()).collect())
-    }
-
-    pub fn create_record(&self, slot: &Slot, mailbox: u32) -> (LogId, Record) {
-        let rng = &mut rand::rng();
-        let point = self.0.choose(rng).expect("the pool is not empty");
-        (LogId { period: slot.period, mailbox }, Record::create_cover(point, slot.expiry_s, rng))
+    async fn resolve_envelope(&self, send: &PendingSend) -> Result<Delivery> {
+        let progress = Mutex::default();
+        loop {
+            let time_ms = send.estimate_time_ms();
+            match self
+                .core
+                .resolve_submission(&send.envelope, time_ms, &progress, ())
+                .await
+                .outcomes
+                .remove(0)
+            {
+                Outcome::Saved(receipt) => {
+                    return Ok(Delivery::Saved(receipt.get_proof().clone().into(), Instant::now()));
+                }
+                Outcome::Refused(_) => return Ok(Delivery::Absent),
+                Outcome::Unknown(_) => sleep(RESOLUTION_POLL_INTERVAL).await,
+                Outcome::Unresolvable => bail!("the network gives no receipt"),
+            }
+        }
     }
 }

@@ -33,8 +33,8 @@ pub struct TemporaryCluster {
 }
 
 impl TemporaryCluster {
-    /// Starts the servers, one relay, two mixes and the mail sink. The relay adds no delay, which
-    /// would hide timing differences.
+    /// Starts the servers, one relay and the mail sink, and two mixes unless the servers mix. The relay
+    /// adds no delay, which would hide timing differences.
     pub fn start(
         parameters: Parameters,
         slot_settings: SlotSettings,
@@ -55,6 +55,7 @@ impl TemporaryCluster {
 
     /// Starts a cluster whose logs hold `backlog`.
     pub fn start_with_backlog(parameters: Parameters, backlog: DeskBacklog) -> Result<Self> {
+        let parameters = parameters.with_server_mixing(SlotSettings::LOCAL);
         Self::launch(parameters, SlotSettings::LOCAL, "info", None, Some(backlog), true)
     }
 
@@ -78,6 +79,9 @@ impl TemporaryCluster {
         let program = Program::new("env", &[&variable, &executable.to_string_lossy(), "qcf"]);
         let directory = tempfile::tempdir()?;
         let guard = Guard::spawn(&program, directory.path(), Cleanup::RemoveDirectory)?;
+        let topology = Topology::on_loopback(base_port, SERVER_COUNT, 1)?;
+        let topology =
+            if parameters.has_server_mixing { topology } else { topology.with_mixes(2)? };
         let spec = ClusterSpec {
             parameters,
             slot_settings,
@@ -86,11 +90,7 @@ impl TemporaryCluster {
             server_program: has_hooks.then(|| Program::new(&executable, &["serve"])),
             ..ClusterSpec::default()
         };
-        let cluster = Cluster::create(
-            directory.path(),
-            spec,
-            Topology::on_loopback(base_port, SERVER_COUNT, 1)?.with_mixes(2)?,
-        )?;
+        let cluster = Cluster::create(directory.path(), spec, topology)?;
         for (index, backlog) in (0..SERVER_COUNT).zip(backlog.iter().cycle()) {
             let files = ControlFiles::new(cluster.get_layout().get_server(index).get_directory());
             write_json(&files.desk_backlog, backlog)?;

@@ -4,7 +4,6 @@ use std::{
     collections::BTreeSet,
     io::{BufRead, Write},
     num::NonZero,
-    ops::Range,
     path::Path,
 };
 
@@ -12,15 +11,17 @@ use qcf_protocol::{
     Parameters, SlotSettings,
     address::Address,
     constants::{MAX_NOTE_SIZE, MAX_SERVER_COUNT, MAX_SLOT_S, MIN_SERVER_COUNT},
-    envelope,
     parameters::get_default_mailbox_bits,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{phone::PhoneLink, regions::Regions, send::FREE_SETTINGS};
+use crate::{holds::Hold, phone::PhoneLink, regions::Regions, send::FREE_SETTINGS};
 
 /// At this difficulty every counter solves a record's puzzle. Verifying costs as much as at any other.
 pub const FREE_RECORD_DIFFICULTY: u32 = 4;
+
+/// The slot of the profiles `slots` and `hot-spot` at scale 1.
+pub const FULL_SLOT_S: u32 = 600;
 
 /// A parsed and validated trace.
 #[derive(Clone, Debug, PartialEq)]
@@ -52,8 +53,7 @@ pub struct Header {
     /// The length of a slot, if it is not one second. Time 0 is then the start of a slot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slot_s: Option<u32>,
-    /// A slot has the pass limit, the cover and the collection times of a default slot, so that a
-    /// short one can hold a full slot's sends.
+    /// A slot has the cover of one of [`FULL_SLOT_S`], so that a short one can hold its sends.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub compressed_slot: bool,
     /// Seeds the backlog.
@@ -73,6 +73,8 @@ pub struct Header {
     pub desks: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference_phones: Option<ReferencePhones>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<Hold>,
     #[serde(flatten)]
     pub regions: Regions,
 }
@@ -121,23 +123,8 @@ pub enum Operation {
         address: String,
     },
     Fault(Fault),
-    MixFault(MixFault),
-}
-
-/// A fault of one mix, which is undone after `for_ms`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MixFault {
-    pub action: MixAction,
-    /// Its role in the slot that holds time 0.
-    pub mix: envelope::Role,
-    pub for_ms: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum MixAction {
-    Kill,
-    Pause,
+    /// A fault of the separate mixes of release 0.3. It has no effect.
+    MixFault {},
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -197,6 +184,13 @@ pub enum Mode {
     ForgeCertificate,
     FloodRecords,
     InvalidBlock,
+    ForgeAttestation,
+    EquivocateHop,
+    WithholdMixing,
+    TrickleMixing,
+    FalseComplaint,
+    ForgeAcceptance,
+    ForgeManifest,
 }
 
 impl Mode {
@@ -217,6 +211,16 @@ impl Mode {
         Mode::TruncateRead,
         Mode::ForgeReceipt,
         Mode::FalseRefusal,
+    ];
+    /// A server can have one of these beside one of the others.
+    pub const OF_MIXING: [Mode; 7] = [
+        Mode::ForgeAttestation,
+        Mode::EquivocateHop,
+        Mode::WithholdMixing,
+        Mode::TrickleMixing,
+        Mode::FalseComplaint,
+        Mode::ForgeAcceptance,
+        Mode::ForgeManifest,
     ];
 }
 
@@ -285,17 +289,6 @@ impl Trace {
         self.events.iter().filter_map(select_fault).collect()
     }
 
-    /// Returns each fault of a mix with the times at which it is in force.
-    pub fn list_mix_faults(&self) -> Vec<(Range<u64>, MixFault)> {
-        let select_fault = |&Event { at_ms, ref operation }: &Event| match operation {
-            Operation::MixFault(fault) => {
-                Some((at_ms..at_ms.saturating_add(fault.for_ms.into()), *fault))
-            }
-            _ => None,
-        };
-        self.events.iter().filter_map(select_fault).collect()
-    }
-
     fn push_line(&mut self, line: &str) -> Result<(), String> {
         let mut event: Event = serde_json::from_str(line).map_err(|error| error.to_string())?;
         let previous_ms = self.get_duration_ms();
@@ -316,7 +309,7 @@ impl Trace {
                 parsed.as_str().clone_into(address);
             }
             Operation::Fault(fault) => fault.validate(self.header.nodes)?,
-            Operation::MixFault(_) => {}
+            Operation::MixFault {} => {}
         }
         self.events.push(event);
         Ok(())
@@ -327,13 +320,18 @@ impl Header {
     pub fn get_slot_settings(&self) -> SlotSettings {
         let Some(slot_s @ 2..) = self.slot_s else { return FREE_SETTINGS };
         let default = SlotSettings::DEFAULT;
-        let length_s = if self.compressed_slot { default.slot_s } else { slot_s };
+        let length_s = self.get_uncompressed_slot_s();
         SlotSettings {
             slot_s,
             pass_limit_per_s: default.pass_limit_per_s * length_s / slot_s,
             cover_per_mailbox_per_hour: default.cover_per_mailbox_per_hour * length_s / slot_s,
             ..FREE_SETTINGS
         }
+    }
+
+    /// Returns the time whose sends and cover one slot holds.
+    pub fn get_uncompressed_slot_s(&self) -> u32 {
+        if self.compressed_slot { FULL_SLOT_S } else { self.slot_s.unwrap_or(FREE_SETTINGS.slot_s) }
     }
 
     /// Returns the cover records that each mailbox holds before time 0.
@@ -442,6 +440,7 @@ mod tests {
             r#"{"at_ms":2,"op":"fault","action":"kill","nodes":[1,2]}"#,
             r#"{"at_ms":2,"op":"fault","action":"byzantine","nodes":"leader","mode":"censor"}"#,
             r#"{"at_ms":3,"op":"fault","action":"heal"}"#,
+            r#"{"at_ms":3,"op":"mix_fault","action":"kill","mix":"entry","for_ms":3000}"#,
         ])
         .unwrap();
         assert_eq!(trace.header.count_backlog_records(), 6);

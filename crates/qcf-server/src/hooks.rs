@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_consensus::Inbound;
 use qcf_consensus::PeerSender;
-use qcf_protocol::{Network, RecordGroup, Submission};
+use qcf_protocol::{Network, RecordGroup, Submission, mixing::Transaction};
 
 use crate::{
     Handler, ReplicaHandle,
@@ -45,6 +45,11 @@ pub trait Hooks: Send + Sync + 'static {
     /// Returns the least time between entering a view as its leader and proposing.
     fn get_proposal_delay(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// Returns whether the server, as leader, proposes `transaction`.
+    fn admits_transaction(&self, _network: &Network, _transaction: &Transaction) -> bool {
+        true
     }
 
     /// Returns whether the server, as leader, proposes `submission`.

@@ -22,7 +22,7 @@ use super::{
     link_tap::LinkTap,
     traffic::list_addresses,
 };
-use crate::record_writer::RecordWriter;
+use crate::separate_mixes::record_writer::RecordWriter;
 
 const QUESTION: &str = "Key holder or neighbor? After crafted records";
 /// The names of the two profiles, by class.

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 
 use super::experiment::{Experiment, Results, TrialQueue, run_workers};
-use crate::{record_writer::RecordWriter, send::CoverPool};
+use crate::{cover_pool::CoverPool, separate_mixes::record_writer::RecordWriter};
 
 /// The reference mailbox: its phones, and the mean time between the fetches of each.
 const PHONE_COUNT: u32 = 977;
@@ -39,8 +39,11 @@ impl Experiment<'_> {
         let selector = &self.cluster.network.select_mailbox(&address);
         let (mailbox, cover, length) =
             (self.cluster.get_mailbox(&address), CoverPool::generate(), CURSOR_ALIGNMENT / 4);
-        let create_records =
-            |slot| Ok((0..length).map(|_| cover.create_record(&slot, mailbox)).collect());
+        let create_records = |slot: qcf_protocol::Slot| {
+            Ok((0..length)
+                .map(|_| cover.create_record(slot.period, slot.expiry_s, mailbox))
+                .collect())
+        };
         let writer = RecordWriter::new(&self.cluster.cluster, &self.core)?;
         let log = writer.save_group(create_records).await?[0].get_proof().log;
 

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::BoxStream};
 use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender, votes::encode_vote};
 use qcf_protocol::{
-    ReadChunk, ReadRequest, RecordGroup, Request, Response, Submission, VoteSubject,
+    ReadChunk, ReadRequest, Request, Response, Submission, VoteSubject,
+    mixing::{EnvelopeSubmission, MixingRequest, Transaction},
 };
 use qcf_server::{
     Handler, Ledger, ReplicaHandle,
@@ -52,7 +53,7 @@ pub trait Behavior: Send + Sync {
         true
     }
 
-    fn admits_group(&self, _server: &Server, _group: &Arc<RecordGroup>) -> bool {
+    fn admits_transaction(&self, _server: &Server, _transaction: &Transaction) -> bool {
         true
     }
 
@@ -157,6 +158,15 @@ impl Server {
         let members = tip.network.get_config().roster.members.iter().zip(0..);
         let peers = members.filter(|(_, index)| Some(*index) != own_index);
         peers.map(|(member, _)| member.descriptor.identity_key).collect()
+    }
+}
+
+pub fn get_envelopes(request: &Request) -> Option<&EnvelopeSubmission> {
+    match request {
+        Request::Mixing(request) if let MixingRequest::Submit(submission) = &**request => {
+            Some(submission)
+        }
+        _ => None,
     }
 }
 

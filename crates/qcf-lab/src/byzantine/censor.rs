@@ -1,15 +1,14 @@
-//! Proposes on time, but omits every nonce and the records of the even mailboxes with their groups,
-//! and ignores registrations.
-
-use std::sync::Arc;
+//! Proposes on time, but omits every nonce, every transaction and the records of the even mailboxes,
+//! and ignores registrations and envelopes.
 
 use async_trait::async_trait;
 use qcf_protocol::{
-    ReadRequest, RecordGroup, Request, Response, Submission,
+    ReadRequest, Request, Response, Submission,
+    mixing::Transaction,
     registration::{RegistrationResponse, Step},
 };
 
-use super::behavior::{Behavior, Chunks, Server};
+use super::behavior::{Behavior, Chunks, Server, get_envelopes};
 
 pub struct Censor;
 
@@ -27,9 +26,8 @@ impl Behavior for Censor {
                 server.record_lie();
                 Response::Registration(RegistrationResponse::Accepted)
             }
-            Request::SubmitGroup(_) | Request::Registration(_) | Request::Fresh(..) => {
-                server.withhold_response().await
-            }
+            Request::Registration(_) | Request::Fresh(..) => server.withhold_response().await,
+            _ if get_envelopes(&request).is_some() => server.withhold_response().await,
             Request::Submit(record) if is_censored(record) => server.withhold_response().await,
             _ => server.handler.handle(request).await,
         }
@@ -42,11 +40,9 @@ impl Behavior for Censor {
         !is_censored(submission)
     }
 
-    fn admits_group(&self, server: &Server, group: &Arc<RecordGroup>) -> bool {
-        let mut records = group.records.iter();
-        records.all(|&(log, record)| {
-            self.admits_submission(server, &Submission { log, record, work: None })
-        })
+    fn admits_transaction(&self, server: &Server, _transaction: &Transaction) -> bool {
+        server.record_lie();
+        false
     }
 
     fn admits_nonces(&self, server: &Server) -> bool {

@@ -14,7 +14,7 @@ use qcf_consensus::{
     votes::{VoteSummary, decode_vote},
 };
 use qcf_crypto::hash::hash_labeled;
-use qcf_protocol::{Block, Body, Digest, RecordGroup, VoteSubject};
+use qcf_protocol::{Block, Body, Digest, VoteSubject, mixing::Transaction};
 use qcf_server::replica::messages::{
     ProposalMessage, RecordKey, decode_message, encode_message, to_record_key,
 };
@@ -27,14 +27,16 @@ const MAX_TWIN_COUNT: usize = 64;
 pub struct Equivocate {
     /// The candidates for the block that is being built. A compact proposal names them only by
     /// key.
-    groups: Mutex<HashMap<RecordKey, Arc<RecordGroup>>>,
+    transactions: Mutex<HashMap<RecordKey, Arc<Transaction>>>,
     /// The digest of the twin of each recent proposal, by epoch and view.
     twins: Mutex<BTreeMap<(u64, u64), Digest>>,
 }
 
 impl Behavior for Equivocate {
-    fn admits_group(&self, _server: &Server, group: &Arc<RecordGroup>) -> bool {
-        self.groups.lock().insert(to_record_key(&group.compute_id()), group.clone());
+    fn admits_transaction(&self, _server: &Server, transaction: &Transaction) -> bool {
+        self.transactions
+            .lock()
+            .insert(to_record_key(&transaction.compute_id()), transaction.clone().into());
         true
     }
 
@@ -64,7 +66,7 @@ impl Behavior for Equivocate {
 
 impl Equivocate {
     fn create_twin_proposal(&self, bytes: &[u8]) -> Option<Bytes> {
-        let groups = std::mem::take(&mut *self.groups.lock());
+        let transactions = std::mem::take(&mut *self.transactions.lock());
         let mut message = decode_message(bytes)?;
         let twin = match &mut message {
             ProposalMessage::Whole(block) => {
@@ -73,15 +75,15 @@ impl Equivocate {
             }
             ProposalMessage::Compact(compact) => {
                 let body = Body {
-                    transactions: Vec::new(),
                     submissions: compact.submissions.clone(),
-                    groups: compact
-                        .groups
+                    transactions: compact
+                        .transactions
                         .iter()
-                        .map(|(key, _)| groups.get(key).cloned())
+                        .map(|key| transactions.get(key).cloned())
                         .collect::<Option<_>>()?,
                     nonce_roots: compact.nonce_roots.clone(),
                     change: compact.change.clone(),
+                    ..Body::default()
                 };
                 let twin = create_twin(Block { header: compact.header.clone(), body });
                 (compact.header, compact.nonce_roots) = (twin.header, twin.body.nonce_roots);

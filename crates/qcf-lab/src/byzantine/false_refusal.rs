@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use qcf_protocol::{ReadChunk, ReadRequest, Rejection, Request, Response};
 use tokio::sync::Semaphore;
 
-use super::behavior::{Behavior, Chunks, Server};
+use super::behavior::{Behavior, Chunks, Server, get_envelopes};
 
 /// The wait before each submission. The later ones replay a record that is already saved.
 const SUBMISSION_DELAYS: [Duration; 3] =
@@ -34,10 +34,10 @@ impl Behavior for FalseRefusal {
     }
 
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
-        if !matches!(request, Request::Submit(_) | Request::SubmitGroup(_) | Request::Fresh(..)) {
+        if !matches!(request, Request::Submit(_) | Request::Mixing(_) | Request::Fresh(..)) {
             return server.handler.handle(request).await;
         }
-        if matches!(request, Request::Submit(_) | Request::SubmitGroup(_))
+        if (matches!(request, Request::Submit(_)) || get_envelopes(&request).is_some())
             && let Ok(permit) = self.kept_records.clone().try_acquire_owned()
         {
             let handler = server.handler.clone();

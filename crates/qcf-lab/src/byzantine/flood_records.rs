@@ -1,5 +1,5 @@
 //! Gossips valid records far faster than blocks take them, and gives each peer each record after
-//! another delay. An exit's group goes to one of the next leaders alone. The voters then lack what
+//! another delay. An envelope goes to one of the next leaders alone. The voters then lack what
 //! an honest leader proposes.
 
 use std::{
@@ -11,12 +11,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, PeerKey};
-use qcf_protocol::{Request, Response, Submission};
+use qcf_protocol::{Request, Response, Submission, mixing::Transaction};
 use qcf_server::replica::messages::{MAX_PENDING_RECORD_COUNT, PendingMessage, encode_message};
 use rand::RngExt;
 
 use super::{
-    behavior::{Behavior, Server, TICK_INTERVAL},
+    behavior::{Behavior, Server, TICK_INTERVAL, get_envelopes},
     pacer::Pacer,
     records::RecordFactory,
 };
@@ -24,8 +24,8 @@ use super::{
 /// To each peer. It fills the sender's queue in a mempool at once.
 const RECORDS_PER_S: f64 = 4000.0;
 const MAX_DELAY_ROUND_TRIPS: u32 = 3;
-/// By then a block has taken a group that its leader alone holds.
-const GROUP_DELAY_ROUND_TRIPS: u32 = 5;
+/// By then a block has taken an envelope that its leader alone holds.
+const ENVELOPE_DELAY_ROUND_TRIPS: u32 = 5;
 /// In every other phase, each peer gets records of its own, so no voter holds those that it proposes.
 const PHASE_DURATION: Duration = Duration::from_secs(5);
 
@@ -42,15 +42,15 @@ struct State {
 #[async_trait]
 impl Behavior for FloodRecords {
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
-        if let Request::SubmitGroup(submission) = &request {
+        if let Some(submission) = get_envelopes(&request) {
             let message = PendingMessage {
-                groups: vec![submission.group.clone().into()],
+                transactions: vec![Transaction::Envelopes(submission.clone()).into()],
                 ..PendingMessage::default()
             };
             let leader = server
                 .find_leader_key(server.replica.get_status().view + rand::random_range(1..=3));
             server.send_lie(Channel::Pending, leader.as_slice(), encode_message(&message));
-            tokio::time::sleep(server.replica.get_round_trip() * GROUP_DELAY_ROUND_TRIPS).await;
+            tokio::time::sleep(server.replica.get_round_trip() * ENVELOPE_DELAY_ROUND_TRIPS).await;
         }
         server.handler.handle(request).await
     }

@@ -1,5 +1,5 @@
 //! Drops the record, and answers at once with a receipt whose Merkle proofs are right and whose
-//! certificate is not, or the reverse. Saves a group, and reports a wrong position.
+//! certificate is not, or the reverse.
 
 use async_trait::async_trait;
 use qcf_crypto::multisig;
@@ -39,14 +39,7 @@ const FORGERIES: [Forgery; 4] = [
 impl Behavior for ForgeReceipt {
     async fn answer_request(&self, server: &Server, request: Request) -> Response {
         let Request::Submit(submission) = &request else {
-            let mut response = server.handler.handle(request).await;
-            if let Response::GroupReceipts(receipts) = &mut response
-                && let Some(proof) = receipts.proofs.last_mut()
-            {
-                server.record_lie();
-                proof.position ^= 1;
-            }
-            return response;
+            return server.handler.handle(request).await;
         };
         let forgery = self.variants.select_variant(&FORGERIES);
         if let Some(tip) = server.replica.get_tip()
@@ -64,7 +57,7 @@ fn forge_receipt(tip: &Tip, submission: &Submission, forgery: Forgery) -> Option
     let (&Submission { log, record, .. }, network) = (submission, &tip.network);
     let mut checkpoint = tip.checkpoint.clone();
     let (header, certificate) = (&mut checkpoint.header, &mut checkpoint.certificate);
-    let mut periods = network.get_schedule().get_retained_periods(header.time_ms);
+    let mut periods = header.list_periods(network.get_schedule()).into_iter();
     let period_index = periods.position(|period| period == log.period)?;
     let mut head =
         tip.prove_heads(&MailboxQuery(vec![log])).proofs.into_iter().nth(period_index)?;

@@ -10,13 +10,13 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, Inbound, PeerKey, votes::decode_vote};
-use qcf_crypto::{ed25519::SigningKey, work::Work};
+use qcf_crypto::work::Work;
 use qcf_protocol::{
-    Block, Body, Change, Digest, Header, LogId, Network, PageRequest, Proposal, Record,
-    RecordGroup, Submission, VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
+    Block, Body, Change, Digest, Header, LogId, Network, PageRequest, Proposal, Record, Submission,
+    VoteSubject, constants::MAX_BLOCK_RECORD_COUNT,
 };
 use qcf_server::{
-    Executor, Ledger, Tip, hash_group,
+    Executor, Ledger, Tip,
     replica::messages::{
         ProposalMessage, Query, QueryResponse, RecoveryMessage, decode_message, encode_message,
         to_record_key,
@@ -222,7 +222,7 @@ impl Template<'_> {
             }
             BlockDefect::UnknownMailbox => vec![factory.create_submission(u32::MAX)],
             BlockDefect::MissingWork => vec![Submission { work: None, ..record }],
-            BlockDefect::ForgedPass => return self.forge_pass(),
+            BlockDefect::ForgedPass => return None,
             BlockDefect::TooManyRecords => factory.create_batch(MAX_BLOCK_RECORD_COUNT + 1),
             BlockDefect::InvalidLastWork => {
                 let last = Submission { work: Some(INVALID_WORK), ..record };
@@ -257,22 +257,6 @@ impl Template<'_> {
         header.body_digest = body.compute_digest();
         header.nonce_root = body.build_nonce_tree().get_root();
         Some(Block { header, body })
-    }
-
-    /// Returns a block with a group of the slot that ended last, which no mix has signed.
-    fn forge_pass(&self) -> Option<Block> {
-        let Self { network, parent, view, time_ms, .. } = *self;
-        let slot =
-            network.get_slot(network.get_slot_at(time_ms).ok()?.number.checked_sub(1)?).ok()?;
-        let Submission { log, record, .. } =
-            RecordFactory::at_time(network, slot.start_ms).create_submission(0);
-        let key = SigningKey::generate(&mut rand::rng());
-        let group = RecordGroup::sign(network, slot.number, vec![(log, record)], &key);
-        let (mut executor, (id, hashes)) =
-            (Executor::new(network, parent, view, time_ms).ok()?, hash_group(&group));
-        executor.add_group(&group, to_record_key(&id), &hashes, |_, _| false).ok()?;
-        let executed = executor.build_block(Body { groups: vec![group.into()], ..Body::default() });
-        Some(Arc::unwrap_or_clone(executed.ok()?.block))
     }
 
     /// Returns the block of `submissions`, with the state that appending all of them gives.
@@ -333,7 +317,7 @@ mod tests {
     use qcf_protocol::{
         Parameters, Schedule, SlotSettings, VerifyError,
         error::Field,
-        testing::{START_MS, TestNetwork, create_mixes},
+        testing::{START_MS, TestNetwork},
     };
     use qcf_server::execute_block;
 
@@ -345,7 +329,7 @@ mod tests {
     fn each_twin_breaks_its_own_rule_and_no_earlier_one() {
         let settings =
             SlotSettings { record_difficulty: FREE_RECORD_DIFFICULTY, ..SlotSettings::LOCAL };
-        let parameters = Parameters::new(6).with_mixes(create_mixes(1), settings);
+        let parameters = Parameters::new(6).with_server_mixing(settings);
         let schedule = Schedule { start_ms: START_MS, period_ms: 3_600_000 };
         let network = &TestNetwork::with_parameters(4, parameters, schedule, 1).network;
         let (factory, time_ms) = (&RecordFactory::at_time(network, START_MS), START_MS + 1000);
@@ -378,16 +362,11 @@ mod tests {
             // The voter checks the position, the clock and the work outside `execute_block`.
             let invalid_work_index =
                 body.submissions.iter().position(|record| !is_work_valid(record));
-            let has_forged_pass = body
-                .groups
-                .iter()
-                .any(|group| group.verify_pass(network, &group.compute_id()).is_err());
             let detected = match result {
                 Err(error) => get_defect(error),
                 Ok(_) if header.view != template.view => BlockDefect::WrongView,
                 Ok(_) if header.parent != parent.digest => BlockDefect::WrongParent,
                 Ok(_) if header.time_ms > template.time_ms => BlockDefect::FutureTime,
-                Ok(_) if has_forged_pass => BlockDefect::ForgedPass,
                 Ok(_) => match invalid_work_index {
                     Some(0) => BlockDefect::InvalidWork,
                     Some(2) => BlockDefect::InvalidLastWork,

@@ -14,6 +14,7 @@ mod forge_receipt;
 mod forge_share;
 mod garbage;
 mod invalid_block;
+mod mixing;
 mod pacer;
 mod records;
 mod slow_share;
@@ -30,7 +31,9 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender};
-use qcf_protocol::{Descriptor, ReadRequest, RecordGroup, Request, Response, Roster, Submission};
+use qcf_protocol::{
+    Descriptor, Network, ReadRequest, Request, Response, Roster, Submission, mixing::Transaction,
+};
 use qcf_server::{
     Handler, Hooks, Ledger, ReplicaHandle,
     replica::messages::{RecoveryMessage, encode_message},
@@ -43,7 +46,15 @@ use crate::{serve::control::Control, trace::Mode};
 #[derive(Clone)]
 pub struct ByzantineHooks(Arc<State>);
 
+/// A server has one mode of each layer at most.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Layer {
+    General,
+    Mixing,
+}
+
 struct State {
+    layer: Layer,
     control: Arc<Control>,
     peer_sender: OnceLock<Arc<dyn PeerSender>>,
     /// Set once the server serves clients, a few milliseconds after it starts.
@@ -57,12 +68,19 @@ struct Interceptor<T> {
 }
 
 impl ByzantineHooks {
-    pub fn new(control: Arc<Control>) -> Self {
-        Self(Arc::new(State { control, peer_sender: OnceLock::new(), modes: OnceLock::new() }))
+    pub fn new(control: Arc<Control>, layer: Layer) -> Self {
+        Self(Arc::new(State {
+            layer,
+            control,
+            peer_sender: OnceLock::new(),
+            modes: OnceLock::new(),
+        }))
     }
 
     fn get_behavior(&self) -> Option<(&Server, &dyn Behavior)> {
-        let mode = self.0.control.get_mode()?;
+        let settings = self.0.control.get_settings();
+        let mode =
+            if self.0.layer == Layer::Mixing { settings.mixing_mode } else { settings.mode }?;
         let (server, behavior) =
             self.0.modes.get()?.iter().find(|(server, _)| server.mode == mode)?;
         Some((server, behavior.as_ref()))
@@ -100,8 +118,11 @@ impl Hooks for ByzantineHooks {
             };
             (server, create_behavior(mode))
         };
-        let modes = Mode::IN_PROFILES.into_iter().chain(Mode::PEER_ABUSE).chain(Mode::HOSTILE);
-        self.0.modes.get_or_init(|| modes.map(create_mode).collect());
+        let modes = match self.0.layer {
+            Layer::General => [&Mode::IN_PROFILES[..], &Mode::PEER_ABUSE, &Mode::HOSTILE].concat(),
+            Layer::Mixing => Mode::OF_MIXING.into(),
+        };
+        self.0.modes.get_or_init(|| modes.into_iter().map(create_mode).collect());
         let hooks = self.clone();
         std::thread::spawn(move || hooks.run_ticks());
         Arc::new(Interceptor { hooks: self.clone(), inner: handler })
@@ -117,8 +138,9 @@ impl Hooks for ByzantineHooks {
             .is_none_or(|(server, behavior)| behavior.admits_submission(server, submission))
     }
 
-    fn admits_group(&self, group: &Arc<RecordGroup>) -> bool {
-        self.get_behavior().is_none_or(|(server, behavior)| behavior.admits_group(server, group))
+    fn admits_transaction(&self, _network: &Network, transaction: &Transaction) -> bool {
+        self.get_behavior()
+            .is_none_or(|(server, behavior)| behavior.admits_transaction(server, transaction))
     }
 
     fn intercept_message(&self, message: &Inbound) -> bool {
@@ -143,7 +165,7 @@ impl Hooks for ByzantineHooks {
 
 impl PeerSender for Interceptor<Arc<dyn PeerSender>> {
     fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
-        if channel == Channel::Votes {
+        if channel == Channel::Votes && self.hooks.0.layer == Layer::General {
             self.hooks.0.control.record_vote(&bytes);
         }
         match self.hooks.get_behavior() {
@@ -176,7 +198,9 @@ impl PeerSender for Interceptor<Arc<dyn PeerSender>> {
 #[async_trait]
 impl Handler for Interceptor<Arc<dyn Handler>> {
     async fn handle(&self, request: Request) -> Response {
-        if let Request::SubmitGroup(submission) = &request {
+        if let Request::SubmitGroup(submission) = &request
+            && self.hooks.0.layer == Layer::General
+        {
             self.hooks.0.control.record_group(&submission.group);
         }
         match self.hooks.get_behavior() {
@@ -215,5 +239,12 @@ fn create_behavior(mode: Mode) -> Box<dyn Behavior> {
         Mode::ForgeCertificate => Box::<forge_certificate::ForgeCertificate>::default(),
         Mode::FloodRecords => Box::<flood_records::FloodRecords>::default(),
         Mode::InvalidBlock => Box::<invalid_block::InvalidBlock>::default(),
+        Mode::ForgeAttestation => Box::<mixing::forge_attestation::ForgeAttestation>::default(),
+        Mode::EquivocateHop => Box::<mixing::equivocate_hop::EquivocateHop>::default(),
+        Mode::WithholdMixing => Box::new(mixing::withhold_mixing::WithholdMixing),
+        Mode::TrickleMixing => Box::<mixing::trickle_mixing::TrickleMixing>::default(),
+        Mode::FalseComplaint => Box::<mixing::false_complaint::FalseComplaint>::default(),
+        Mode::ForgeAcceptance => Box::<mixing::forge_acceptance::ForgeAcceptance>::default(),
+        Mode::ForgeManifest => Box::<mixing::forge_manifest::ForgeManifest>::default(),
     }
 }

@@ -1,7 +1,6 @@
 //! P5: outcomes agree with the faults in force.
 
 use anyhow::{Result, bail, ensure};
-use qcf_protocol::SlotSettings;
 
 use super::{
     evidence::{Evidence, get_final_outcome},
@@ -11,6 +10,7 @@ use super::{
 use crate::{
     history::{Call, FetchOutcome, SendEntry, SendOutcome},
     replay::convert_ms_to_us,
+    trace::FULL_SLOT_S,
 };
 
 /// docs/sending.md: the first request comes within 13% of a slot, and the next 6% later.
@@ -45,7 +45,7 @@ fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
     match (get_final_outcome(send).0, &send.submission) {
         (SendOutcome::Refused, Some(submission)) => {
             let log = submission.log;
-            if let Some(position) = logs.find_position(log, &submission.record.0.hash_leaf()) {
+            if let [position, ..] = logs.find_positions(log, &submission.record.0.hash_leaf()) {
                 bail!("the refused record is at position {position} of {log:?}");
             }
         }
@@ -76,13 +76,16 @@ fn check_send(evidence: &Evidence, send: &SendEntry) -> Result<()> {
     }
 }
 
-/// Returns whether the envelope of `send` never reached its entry, or expired because of a fault.
+/// Returns whether the log of `send` is deleted. With separate mixes, also whether its envelope never
+/// reached its entry, or expired because of a fault.
 fn may_stay_unknown(evidence: &Evidence, send: &SendEntry) -> bool {
     let Evidence { run, logs, timeline, mix_timeline, .. } = evidence;
     let Some(submission) = &send.submission else { return false };
-    let Some(upload) = submission.upload else { return logs.is_deleted(submission.log) };
+    let upload = submission.upload.filter(|_| !run.has_server_mixing());
+    let Some(upload) = upload else { return logs.is_deleted(submission.log) };
     let record = &submission.record.0;
-    if !upload.is_acknowledged && logs.find_position(submission.log, &record.hash_leaf()).is_none()
+    if !upload.is_acknowledged
+        && logs.find_positions(submission.log, &record.hash_leaf()).is_empty()
     {
         return true;
     }
@@ -114,7 +117,7 @@ fn is_delayed_by_route(evidence: &Evidence, send: &SendEntry) -> bool {
 /// With slots of 1 s, the entry holds her first request instead.
 pub fn get_collection_delay_us(evidence: &Evidence) -> i64 {
     let slot_s = match evidence.run.trace.compressed_slot {
-        true => SlotSettings::DEFAULT.slot_s,
+        true => FULL_SLOT_S,
         false => evidence.run.trace.slot_s.filter(|slot_s| *slot_s > 1).unwrap_or(0),
     };
     i64::from(slot_s) * 1_000_000 * COLLECTION_DELAY_SLOT_PERCENT / 100

@@ -20,8 +20,9 @@ pub fn check_durability(evidence: &Evidence) -> Findings {
     findings.check_items(headers.windows(2), |pair| check_chain(pair[0], pair[1]));
 
     let observations = evidence.list_observations();
-    let pairs = observations.windows(2).filter(|pair| pair[0].log == pair[1].log);
-    findings.check_items(pairs, |pair| check_growth(&pair[0], &pair[1]));
+    let heads = Vec::from_iter(observations.iter().filter(|it| it.root.is_some()));
+    let pairs = heads.windows(2).filter(|pair| pair[0].log == pair[1].log);
+    findings.check_items(pairs, |pair| check_growth(pair[0], pair[1]));
     findings.check_items(evidence.logs.list_logs(), |(id, log)| match log.find_duplicate() {
         Some(positions) => bail!("{id:?} holds one record at positions {positions:?}"),
         None => Ok(()),
@@ -55,8 +56,7 @@ fn check_chain(earlier: (usize, &Header), later: (usize, &Header)) -> Result<()>
 /// Takes two heads of one log in order of height. This rule needs no disk, so it covers deleted
 /// logs.
 fn check_growth(earlier: &Observation, later: &Observation) -> Result<()> {
-    let is_extension =
-        earlier.head.length < later.head.length || earlier.head.root == later.head.root;
+    let is_extension = earlier.length < later.length || earlier.root == later.root;
     ensure!(
         is_extension,
         "lines {} and {}: {:?} lost or changed a record between heights {} and {}",
@@ -78,7 +78,7 @@ fn check_honest_disks(evidence: &Evidence, observations: &[Observation], finding
     });
 
     let confirmed_lengths: Vec<_> = (observations.chunk_by(|left, right| left.log == right.log))
-        .filter_map(|chunk| chunk.last().map(|last| (last.log, last.head.length)))
+        .filter_map(|chunk| chunk.iter().map(|it| (it.log, it.length)).max())
         .filter(|(log, _)| !evidence.logs.is_deleted(*log))
         .collect();
     let servers = 0..evidence.network.get_config().roster.members.len();

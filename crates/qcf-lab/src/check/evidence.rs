@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use qcf_protocol::{
-    Address, Checkpoint, Head, Header, LogId, Network, Record, Slot, VerifiedCheckpoint,
+    Address, Checkpoint, Digest, Head, Header, LogId, Network, Record, Slot, VerifiedCheckpoint,
     VerifyError,
 };
 use rayon::prelude::*;
 
 use super::{logs::AgreedLogs, mix_timeline::MixTimeline, timeline::Timeline};
 use crate::history::{
-    Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, InvalidBlockEntry, LogEntry,
-    PhoneEntry, ProcessKind, ReceiptEvidence, RegisterEntry, Run, SampleEntry, SendEntry,
+    BatchEntry, Call, CheckpointId, CrashEntry, Entry, FaultEntry, FetchEntry, InvalidBlockEntry,
+    LogEntry, PhoneEntry, ProcessKind, ReceiptEvidence, RegisterEntry, Run, SampleEntry, SendEntry,
     SendOutcome, ServerEntry, VotesEntry,
 };
 
@@ -37,6 +37,7 @@ pub struct Evidence {
     pub samples: BTreeMap<usize, Vec<Line<SampleEntry>>>,
     pub votes: Vec<Line<VotesEntry>>,
     pub invalid_blocks: Vec<InvalidBlockEntry>,
+    pub batches: Vec<Line<BatchEntry>>,
     /// When each height was first committed by a server, in order.
     pub commits_us: Vec<i64>,
     /// Every server's logs, without their leaves.
@@ -48,7 +49,7 @@ pub struct Evidence {
     pub mix_timeline: MixTimeline,
 }
 
-/// A head that a client was shown. Its checkpoint is verified.
+/// A length of a log that a client was shown. Its checkpoint is verified.
 #[derive(Clone, Copy)]
 pub struct Observation<'a> {
     pub line_number: usize,
@@ -56,7 +57,9 @@ pub struct Observation<'a> {
     pub at_us: i64,
     pub header: &'a Header,
     pub log: LogId,
-    pub head: &'a Head,
+    pub length: u64,
+    /// `None` for a position from a manifest, where `length` is a lower bound.
+    pub root: Option<&'a Digest>,
 }
 
 impl<T> Line<T> {
@@ -84,6 +87,7 @@ impl Evidence {
             samples: BTreeMap::new(),
             votes: Vec::new(),
             invalid_blocks: Vec::new(),
+            batches: Vec::new(),
             commits_us: Vec::new(),
             dumps: HashMap::new(),
             initial_lengths: HashMap::new(),
@@ -113,6 +117,7 @@ impl Evidence {
                     evidence.samples.entry(entry.index).or_default().push(Line { number, entry });
                 }
                 Entry::Sample(_) => {}
+                Entry::Batch(entry) => evidence.batches.push(Line { number, entry }),
                 Entry::Log(mut entry) => {
                     leaves.extend(entry.leaves.take().map(|leaves| (entry.log, leaves.0)));
                     evidence.dumps.insert((entry.server, entry.log), Line { number, entry });
@@ -131,7 +136,7 @@ impl Evidence {
         Ok(evidence)
     }
 
-    /// Returns the slot to which `send` uploaded its envelope.
+    /// Returns the slot of the separate mixes to which `send` uploaded its envelope.
     pub fn find_slot(&self, send: &SendEntry) -> Option<Slot> {
         self.network.get_slot(send.get_upload()?.slot).ok()
     }
@@ -166,16 +171,36 @@ impl Evidence {
         let selector = self.network.select_mailbox(&parse_address(call)?);
         let mailbox = layout.get_mailbox(&selector);
         ensure!(receipt.log.mailbox == mailbox, "the receipt is not for mailbox {mailbox}");
-        self.logs.check_prefix(receipt.log, receipt.head.0.head.length, &receipt.head.0.head.root)
+        let ReceiptEvidence { log, position, .. } = *receipt;
+        match receipt.get_head() {
+            Some(head) => self.logs.check_prefix(log, head.length, &head.root),
+            None if self.logs.is_deleted(log) => Ok(()),
+            None => {
+                let leaves = self.logs.get_leaves(log, position..position + 1)?;
+                ensure!(
+                    leaves == [record.hash_leaf()],
+                    "{log:?} has another record at position {position}"
+                );
+                Ok(())
+            }
+        }
     }
 
     /// Returns every head in a receipt or a fetch, sorted by log and height.
     pub fn list_observations(&self) -> Vec<Observation<'_>> {
         let mut observations = Vec::new();
-        let mut add = |line_number, call: &Call, at_us, id, log, head| {
+        let mut add = |line_number, call: &Call, at_us, id, log, (length, root)| {
             if let Ok(checkpoint) = self.get_checkpoint(id) {
                 let (shard, header) = (call.shard, checkpoint.get_header());
-                observations.push(Observation { line_number, shard, at_us, header, log, head });
+                observations.push(Observation {
+                    line_number,
+                    shard,
+                    at_us,
+                    header,
+                    log,
+                    length,
+                    root,
+                });
             }
         };
         let send_receipts = self.sends.iter().filter_map(|Line { number, entry }| {
@@ -187,12 +212,20 @@ impl Evidence {
             Some((*number, &entry.call, entry.call.end_us, receipt))
         });
         for (number, call, at_us, receipt) in send_receipts.chain(notice_receipts) {
-            add(number, call, at_us, &receipt.checkpoint, receipt.log, &receipt.head.0.head);
+            let head = receipt.get_head().map_or((receipt.position + 1, None), split_head);
+            add(number, call, at_us, &receipt.checkpoint, receipt.log, head);
         }
         for Line { number, entry } in &self.fetches {
             let Some(id) = &entry.checkpoint else { continue };
             for range in &entry.ranges {
-                add(*number, &entry.call, entry.call.end_us, id, range.log, &range.head.0.head);
+                add(
+                    *number,
+                    &entry.call,
+                    entry.call.end_us,
+                    id,
+                    range.log,
+                    split_head(&range.head.0.head),
+                );
             }
         }
         observations.par_sort_by_key(|observation| (observation.log, observation.header.height));
@@ -238,6 +271,10 @@ pub fn list_first_commits_us(mut commits: Vec<(u64, u64)>, start_unix_ms: u64) -
     let mut times_us = Vec::from_iter(commits.into_iter().map(convert));
     times_us.sort_unstable();
     times_us
+}
+
+fn split_head(head: &Head) -> (u64, Option<&Digest>) {
+    (head.length, Some(&head.root))
 }
 
 fn get_server(entry: &Entry) -> Option<usize> {

@@ -52,10 +52,11 @@ impl AgreedLogs {
         log.period < self.first_period
     }
 
-    pub fn find_position(&self, log: LogId, leaf: &Digest) -> Option<usize> {
-        let log = self.logs.get(&log)?;
-        let index = log.sorted_positions.binary_search_by_key(leaf, |&at| log.levels[0][at]);
-        Some(log.sorted_positions[index.ok()?])
+    pub fn find_positions(&self, log: LogId, leaf: &Digest) -> &[usize] {
+        let Some(AgreedLog { levels, sorted_positions }) = self.logs.get(&log) else { return &[] };
+        let start = sorted_positions.partition_point(|&position| levels[0][position] < *leaf);
+        let end = sorted_positions.partition_point(|&position| levels[0][position] <= *leaf);
+        &sorted_positions[start..end]
     }
 
     /// Fails if `log` has no such positions.

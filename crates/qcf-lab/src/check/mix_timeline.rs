@@ -1,13 +1,13 @@
-//! When each mix was stopped, and which sends that can affect.
+//! When each separate mix of a history before version 4 was stopped, and which sends that can affect.
 
 use std::ops::Range;
 
 use qcf_crypto::ed25519::PublicKey;
-use qcf_protocol::{Network, envelope::Role};
+use qcf_protocol::Network;
 
 use super::timeline::{RESUME_TIMEOUT_US, SKEW_MARGIN_US};
 use crate::{
-    history::{MixFaultSpan, Run},
+    history::{MixFaultSpan, MixRole, Run},
     replay::convert_ms_to_us,
 };
 
@@ -24,8 +24,8 @@ impl MixTimeline {
         let first_slot = network.get_slot_at(run.start_unix_ms).ok();
         let create_stop = |fault: &MixFaultSpan| Stop {
             mix: fault.mix.zip(first_slot).map(|(role, slot)| match role {
-                Role::Entry => slot.entry,
-                Role::Exit => slot.exit,
+                MixRole::Entry => slot.entry,
+                MixRole::Exit => slot.exit,
             }),
             times: convert_ms_to_us(fault.start)..convert_ms_to_us(fault.end),
         };

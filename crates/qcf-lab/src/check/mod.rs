@@ -4,6 +4,7 @@
 //! proof and key again, and compares them with the logs that the honest servers read from disk.
 
 mod availability;
+mod deliveries;
 mod durability;
 mod evidence;
 mod growth;
@@ -69,6 +70,7 @@ fn run_validator(promise: Promise, evidence: &Evidence) -> Option<Findings> {
             findings
         }
         Promise::P8 => registration::check_notices(evidence),
+        Promise::P10 => deliveries::check_deliveries(evidence),
         Promise::Time => servers::check_agreed_time(evidence),
         Promise::Servers => servers::check_honest_servers(evidence),
         Promise::Votes => votes::check_votes(evidence),

@@ -46,7 +46,7 @@ fn check_phone(
     // is more than the skew of the clocks.
     let observed = (by_mailbox.get(&mailbox).into_iter().flatten())
         .filter(|observation| observation.at_us < phone.call.start_us)
-        .map(|observation| (&observation.log, &observation.head.length));
+        .map(|observation| (&observation.log, &observation.length));
     let initial = initial_lengths.iter().filter(|(log, _)| log.mailbox == mailbox);
     for (&log, &length) in observed.chain(initial).filter(|(log, _)| !logs.is_deleted(**log)) {
         let end = phone.ranges.iter().find(|range| range.log == log).map_or(0, |range| range.end);

@@ -32,11 +32,16 @@ pub fn check_stalls(evidence: &Evidence, findings: &mut Findings) {
     if evidence.run.trace.ramp.is_some() {
         return;
     }
-    // Both steps of a send are measured, and the wait for its slot's end between them is not.
+    // A send is done at its acceptance. With separate mixes both of its steps are measured, and the
+    // wait for its slot's end between them is not.
     let sends = evidence.sends.iter().map(|line| &line.entry).filter(|send| !send.call.is_setup);
     let uploads = sends.clone().filter_map(|send| create_upload_span(evidence, send));
     let mut receipts_by_slot = BTreeMap::<_, Vec<_>>::new();
-    for send in sends {
+    let has_second_step = |send: &&SendEntry| {
+        !evidence.run.has_server_mixing()
+            || send.get_upload().is_none() && send.submission.is_some()
+    };
+    for send in sends.filter(has_second_step) {
         let slot = send.get_upload().filter(|it| it.is_acknowledged).map(|upload| upload.slot);
         receipts_by_slot.entry(slot).or_default().push(create_receipt_span(evidence, send));
     }

@@ -10,7 +10,7 @@ use super::evidence::Line;
 
 const MAX_EXAMPLE_COUNT: usize = 10;
 
-/// The eight promises, and three rules that they all rest on.
+/// The promises but P9, and three rules that they all rest on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Promise {
     P1,
@@ -24,6 +24,8 @@ pub enum Promise {
     Time,
     Servers,
     Votes,
+    /// Last, so that the other verdicts keep their indexes in the JSON form.
+    P10,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -64,7 +66,7 @@ pub struct Findings {
 }
 
 impl Promise {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::P1,
         Self::P2,
         Self::P3,
@@ -76,6 +78,7 @@ impl Promise {
         Self::Time,
         Self::Servers,
         Self::Votes,
+        Self::P10,
     ];
 
     fn get_statement(self) -> &'static str {
@@ -88,6 +91,7 @@ impl Promise {
             Self::P6 => "f faulty servers neither stall writes nor exhaust an honest server",
             Self::P7 => "a seized server holds no address",
             Self::P8 => "no key is issued without a notice in the address's mailbox",
+            Self::P10 => "an accepted send is delivered once and unaltered, and nothing is added",
             Self::Time => "agreed time increases and never runs ahead of the clocks",
             Self::Servers => "an honest server neither crashes nor gives an invalid answer",
             Self::Votes => "an honest server signs once in a view, and only for a valid block",

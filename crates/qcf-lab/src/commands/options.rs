@@ -24,7 +24,7 @@ pub struct RunArguments {
     /// The executable that reference phones run [default: the `qcf` within this one]
     #[arg(long, value_name = "FILE", value_parser = parse_executable)]
     qcf: Option<Box<Path>>,
-    /// Run a process on these cores only, as in `server-0=2,3`, `relay-1=4` or `mix-2=5-7`
+    /// Run a process on these cores only, as in `server-0=2,3` or `relay-1=5-7`
     #[arg(long, value_name = "PROCESS=CPUS", value_parser = parse_pinning)]
     pin: Vec<(String, String)>,
 }
@@ -72,12 +72,12 @@ pub fn parse_executable(text: &str) -> Result<Box<Path>> {
 fn parse_pinning(text: &str) -> Result<(String, String), &'static str> {
     let is_process = |name: &str| {
         let parts = name.split_once('-');
-        matches!(parts, Some(("server" | "relay" | "mix", index)) if index.parse::<u16>().is_ok())
+        matches!(parts, Some(("server" | "relay", index)) if index.parse::<u16>().is_ok())
     };
     let parts = text.split_once('=').filter(|(name, _)| is_process(name));
     parts
         .map(|(name, cpu_list)| (name.replace('-', " "), cpu_list.into()))
-        .ok_or("expected server-N, relay-N or mix-N, then = and a CPU list")
+        .ok_or("expected server-N or relay-N, then = and a CPU list")
 }
 
 /// Creates the directory of an output file, and fails now if the file could not be written later.

@@ -3,7 +3,7 @@
 use std::{net::IpAddr, path::PathBuf};
 
 use qcf::{
-    cluster::{DEFAULT_MIX_COUNT, DEFAULT_USER_COUNT},
+    cluster::DEFAULT_USER_COUNT,
     outcome::{CommandResult, OrBadInput, Report},
 };
 
@@ -21,9 +21,6 @@ pub struct Arguments {
     /// The host of each relay
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = true, value_parser = parse_host)]
     relay_hosts: Vec<String>,
-    /// The host of each mix [default: 4 mixes, on the relay hosts in turn]
-    #[arg(long, value_name = "HOSTS", value_delimiter = ',', value_parser = parse_host)]
-    mix_hosts: Option<Vec<String>>,
     /// The host of each load shard
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = true, value_parser = parse_host)]
     load_hosts: Vec<String>,
@@ -44,9 +41,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let default_mix_hosts = arguments.relay_hosts.iter().cycle().take(DEFAULT_MIX_COUNT);
     let hosts = Hosts {
-        mixes: arguments.mix_hosts.unwrap_or_else(|| default_mix_hosts.cloned().collect()),
         collector: arguments.collector_host.unwrap_or_else(|| arguments.load_hosts[0].clone()),
         servers: arguments.server_hosts,
         relays: arguments.relay_hosts,

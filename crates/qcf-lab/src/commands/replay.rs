@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Context;
 use qcf::{
-    cluster::{Cluster, DEFAULT_MIX_COUNT, DEFAULT_RELAY_COUNT, PortRange, Topology},
+    cluster::{Cluster, DEFAULT_RELAY_COUNT, PortRange, Topology},
     outcome::{CommandResult, OrBadInput, Report},
 };
 
@@ -45,7 +45,7 @@ pub struct Arguments {
     /// Run on the cluster in the directory, with its backlog, instead of a new one
     #[arg(long, conflicts_with_all = ["base_port", "period_s"])]
     reuse: bool,
-    /// Delay every packet to and from a server or a mix by 50 ms, in a network namespace. Needs root
+    /// Delay every packet to and from a server by 50 ms, in a network namespace. Needs root
     #[arg(long, conflicts_with = "rtt_ms")]
     backbone: bool,
     /// Where to write the history
@@ -75,7 +75,6 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let hosts = Hosts {
             servers: vec![name.clone(); trace.header.nodes],
             relays: vec![name.clone(); DEFAULT_RELAY_COUNT],
-            mixes: vec![name.clone(); DEFAULT_MIX_COUNT],
             shards: vec![name.clone()],
             collector: name.clone(),
         };

@@ -2,21 +2,24 @@
 
 use std::{
     ops::ControlFlow,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::join_all;
 use qcf_client::core::{Core, Timing};
 use qcf_crypto::{Digest, work};
-use qcf_protocol::envelope::Ticket;
+use qcf_protocol::mixing::{EnvelopeContent, SealingSecret, SentSubmission, WorkBeacon};
+use rand::rngs::StdRng;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tokio::{runtime::Runtime, time::timeout_at};
 
 use crate::{
-    send::{CoverPool, SealedSend, get_offer},
+    cover_pool::CoverPool,
+    send::{Delivery, FREE_WORK, PendingSend, Sender},
     statistics::get_percentile,
     temporary_cluster::TemporaryCluster,
 };
@@ -39,7 +42,7 @@ pub struct Work {
 }
 
 struct Flooder {
-    core: Core,
+    sender: Sender,
     cover: CoverPool,
     mailbox: u32,
     end: Instant,
@@ -55,7 +58,8 @@ pub fn flood_mailbox(
 ) -> Result<Flood> {
     let core = Core::new(cluster.network.clone(), cluster.create_transport(), Timing::default());
     let end = Instant::now() + Duration::from_secs(duration_s.into());
-    let flooder = Flooder { core, cover: CoverPool::generate(), mailbox, end };
+    let flooder =
+        Arc::new(Flooder { sender: Sender::new(core), cover: CoverPool::generate(), mailbox, end });
     let threads = rayon::ThreadPoolBuilder::new().num_threads(core_count as usize).build()?;
     let results =
         threads.broadcast(|_| measure_cpu_time(|| runtime.block_on(flooder.run_thread())));
@@ -86,7 +90,7 @@ pub fn measure_work(difficulty: u32, sample_count: usize) -> Work {
 
 impl Flooder {
     /// Returns how many records without work and with work were saved. It blocks its thread.
-    async fn run_thread(&self) -> Result<[usize; 2]> {
+    async fn run_thread(self: &Arc<Self>) -> Result<[usize; 2]> {
         let poll = || {
             if Instant::now() < self.end {
                 ControlFlow::Continue(())
@@ -94,30 +98,49 @@ impl Flooder {
                 ControlFlow::Break(())
             }
         };
-        let (operation, mut sends) = (self.core.start_operation(), [Vec::new(), Vec::new()]);
+        let (core, mut sends) = (self.sender.get_core(), [Vec::new(), Vec::new()]);
+        let difficulty = core.get_network().get_config().parameters.record_difficulty;
+        let beacon = core.start_operation().get_send_terms().await?.get_beacon();
         while Instant::now() < self.end {
-            let (checkpoint, offer) = get_offer(&operation).await?;
-            let (slot, ticket) = (offer.get_slot(), Ticket::generate(&mut rand::rng()));
-            let create_record = || self.cover.create_record(slot, self.mailbox);
-            let free = SealedSend::new(&checkpoint, &offer, create_record());
-            let work =
-                work::Work::solve(&offer.compute_challenge(&ticket), slot.record_difficulty, poll);
-            let paid = work.map(|work| {
-                SealedSend::with_work(&checkpoint, &offer, create_record(), ticket, work)
-            });
-            for (send, accepted) in [Some(free), paid].into_iter().flatten().zip(&mut sends) {
-                accepted.extend(send.upload(&operation).await.is_ok().then_some(send));
+            let [free, paid] = [(); 2].map(|()| SealingSecret::generate(&mut rand::rng()));
+            let challenge = beacon.compute_challenge(&paid.get_point());
+            let work = work::Work::solve(&challenge, difficulty, poll);
+            let payments = [Some((free, FREE_WORK)), work.map(|work| (paid, work))];
+            for (payment, sends) in payments.into_iter().flatten().zip(&mut sends) {
+                // The thread solves the next puzzle meanwhile.
+                sends.push(tokio::spawn(self.clone().send_envelope(beacon, payment)));
             }
         }
-        Ok([self.count_saved(&sends[0]).await, self.count_saved(&sends[1]).await])
+        let mut counts = [0; 2];
+        for (count, sends) in counts.iter_mut().zip(sends) {
+            for is_saved in join_all(sends).await {
+                *count += usize::from(is_saved??);
+            }
+        }
+        Ok(counts)
     }
 
-    async fn count_saved(&self, sends: &[SealedSend]) -> usize {
-        let core = &self.core;
-        let receipts = sends
-            .iter()
-            .map(|send| timeout_at(send.get_deadline(core), send.collect_receipt(core, || {})));
-        join_all(receipts).await.into_iter().flatten().flatten().count()
+    /// Returns whether the record was saved.
+    async fn send_envelope(
+        self: Arc<Self>,
+        beacon: WorkBeacon,
+        (secret, work): (SealingSecret, work::Work),
+    ) -> Result<bool> {
+        let (Self { sender, cover, mailbox, .. }, rng) = (&*self, &mut rand::make_rng::<StdRng>());
+        let operation = sender.get_core().start_operation();
+        let terms = operation.get_send_terms().await?;
+        let slot_key =
+            terms.select_slots(&operation, Instant::now().into(), 1).context("no slot is open")?[0];
+        let (_, record) =
+            cover.create_record(slot_key.slot.period, slot_key.slot.expiry_s, *mailbox);
+        let content = EnvelopeContent { slot_key, secret, work, mailbox: *mailbox, record };
+        let envelope =
+            SentSubmission::seal(&operation.get_network(), beacon.number, vec![content], rng)?;
+        let mut send = PendingSend::new(&terms.checkpoint, envelope);
+        sender.submit_envelope(&operation, &mut send).await?;
+        let deadline = send.get_slot_end() + 2 * sender.get_delivery_timeout();
+        let delivery = timeout_at(deadline, sender.wait_for_delivery(&send)).await??;
+        Ok(matches!(delivery, Delivery::Saved(..)))
     }
 }
 

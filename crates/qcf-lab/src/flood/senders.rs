@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use qcf_client::{
     core::{Core, Timing},
     retry::draw_poisson_interval,
@@ -14,14 +14,15 @@ use tokio::{
 };
 
 use crate::{
-    send::{CoverPool, reserve_slot},
+    cover_pool::CoverPool,
+    send::{Delivery, PendingSend, Sender, plan_send},
     statistics::get_percentile,
     temporary_cluster::TemporaryCluster,
 };
 
 pub struct Senders<'a> {
     cluster: &'a TemporaryCluster,
-    core: Core,
+    sender: Arc<Sender>,
     cover: Arc<CoverPool>,
     duration: Duration,
 }
@@ -40,11 +41,16 @@ impl<'a> Senders<'a> {
         let core =
             Core::new(cluster.network.clone(), cluster.create_transport(), Timing::default());
         let duration = Duration::from_secs(duration_s.into());
-        Self { cluster, core, cover: Arc::new(CoverPool::generate()), duration }
+        Self {
+            cluster,
+            sender: Arc::new(Sender::new(core)),
+            cover: Arc::new(CoverPool::generate()),
+            duration,
+        }
     }
 
     /// Starts sends at Poisson times, whether or not earlier ones have ended. The records are
-    /// cover, which costs the mixes and the servers as much as a request.
+    /// cover, which costs the servers as much as a request.
     pub async fn send_at_rate(
         &self,
         sends_per_s: f64,
@@ -55,7 +61,7 @@ impl<'a> Senders<'a> {
         while send_time < start + self.duration {
             sleep_until(send_time).await;
             let mailbox = self.cluster.get_mailbox(&draw_address().parse()?);
-            sends.spawn(send_record(self.core.clone(), self.cover.clone(), mailbox));
+            sends.spawn(send_record(self.sender.clone(), self.cover.clone(), mailbox));
             send_time += draw_poisson_interval(
                 Duration::from_secs(1).div_f64(sends_per_s),
                 &mut rand::rng(),
@@ -76,12 +82,16 @@ impl<'a> Senders<'a> {
 }
 
 /// Returns the time to the verified receipt.
-async fn send_record(core: Core, cover: Arc<CoverPool>, mailbox: u32) -> Result<Duration> {
-    let (start, operation) = (Instant::now(), core.start_operation());
-    let reserved = reserve_slot(&operation).await?;
-    let record = cover.create_record(reserved.offer.get_slot(), mailbox);
-    let send = reserved.seal_record(record);
-    send.upload(&operation).await?;
-    timeout_at(send.get_deadline(&core), send.collect_receipt(&core, || {})).await??;
-    Ok(start.elapsed())
+async fn send_record(sender: Arc<Sender>, cover: Arc<CoverPool>, mailbox: u32) -> Result<Duration> {
+    let (start, operation) = (Instant::now(), sender.get_core().start_operation());
+    let plan = plan_send(&operation).await?;
+    let slot = plan.list_slots()[0];
+    let record = cover.create_record(slot.period, slot.expiry_s, mailbox);
+    let mut send = PendingSend::seal(plan, record);
+    sender.submit_envelope(&operation, &mut send).await?;
+    let deadline = send.get_slot_end() + sender.get_delivery_timeout();
+    match timeout_at(deadline, sender.wait_for_delivery(&send)).await?? {
+        Delivery::Saved(_, time) => Ok(time - start),
+        Delivery::Absent => bail!("the manifests of the slot lack the record"),
+    }
 }

@@ -1,6 +1,6 @@
 //! The cover that a network with the default settings adds to each mailbox.
 
-use qcf_protocol::{Parameters, SlotSettings};
+use qcf_protocol::SlotSettings;
 
 use crate::trace::{Header, count_mailboxes};
 
@@ -10,17 +10,13 @@ const SENDS_PER_COVER_RECORD: f64 = 4.0;
 /// Returns the records an hour in each mailbox, at the send rate of the backlog of `header`.
 pub fn compute_default_cover_per_hour(header: &Header) -> f64 {
     let sends_per_hour = header.history_rate * 3600.0 / f64::from(count_mailboxes(header.users));
-    compute_cover_per_hour(Parameters::new(0).has_server_mixing, sends_per_hour)
+    compute_cover_per_hour(sends_per_hour)
 }
 
-fn compute_cover_per_hour(has_server_mixing: bool, sends_per_hour: f64) -> f64 {
+fn compute_cover_per_hour(sends_per_hour: f64) -> f64 {
     let rate = f64::from(SlotSettings::DEFAULT.cover_per_mailbox_per_hour);
-    match has_server_mixing {
-        // Each batch of a slot has the whole cover of that slot.
-        true => rate * (sends_per_hour / (SENDS_PER_COVER_RECORD * rate)).ceil().max(1.0),
-        // Both ends of a route add it.
-        false => 2.0 * rate,
-    }
+    // Each batch of a slot has the whole cover of that slot.
+    rate * (sends_per_hour / (SENDS_PER_COVER_RECORD * rate)).ceil().max(1.0)
 }
 
 #[cfg(test)]
@@ -28,9 +24,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn cover_follows_the_sends_only_if_the_servers_mix() {
-        let rates = [0.6, 879.0];
-        assert_eq!(rates.map(|rate| compute_cover_per_hour(false, rate)), [48.0, 48.0]);
-        assert_eq!(rates.map(|rate| compute_cover_per_hour(true, rate)), [24.0, 240.0]);
+    fn cover_follows_the_sends() {
+        assert_eq!([0.6, 879.0].map(compute_cover_per_hour), [24.0, 240.0]);
     }
 }

@@ -9,13 +9,17 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-use crate::trace::{Action, Event, Fault, Mode, Operation, Role, Target};
+use crate::{
+    holds::{Hold, Stage},
+    trace::{Action, Event, Fault, Header, Mode, Operation, Role, Target},
+};
 
 const STORM_FAULT_MS: u64 = 10_000;
 /// When no server of `outage-storm` runs.
 pub const OUTAGE_S: Range<u64> = 15..75;
 /// When the evicted servers of `eviction` are down.
 pub const EVICTION_S: Range<u64> = 10..30;
+const SLOT_FAULT_MS: u64 = 3_000;
 const EVICTED_PERCENT: usize = 40;
 /// When all Byzantine servers of `hostile` switch to these modes, which they take in turn. Invalid
 /// blocks come first, while no penalty excludes their leaders. Forged certificates get a server
@@ -36,6 +40,19 @@ const CHAOS_FAULT_MS: Range<u64> = 3_000..7_000;
 /// Longer than a client's timeout, so that sends are refused or unknown and fetches are stale.
 const CHAOS_OUTAGE_MS: Range<u64> = 14_000..16_000;
 
+const BATCH_STAGES: [Stage; 4] = [Stage::FirstHop, Stage::MiddleHop, Stage::LastHop, Stage::Slice];
+const DKG_EPISODE_MS: u64 = 8_000;
+const BATCH_EPISODE_MS: u64 = 12_000;
+/// The sends of `stages` begin once a DKG that lost its receivers has started again twice, and last for
+/// six episodes at each stage.
+pub const STAGE_SENDS_S: Range<u64> =
+    90..90 + 6 * BATCH_STAGES.len() as u64 * BATCH_EPISODE_MS / 1000;
+/// A stage of the batches is held for this long before its fault. A batch closes each second.
+const HOLD_MS: u64 = 3_000;
+/// And for this long after it, which covers the time to apply the fault.
+const HOLD_MARGIN_MS: u64 = 500;
+const STAGE_FAULT_MS: u64 = 3_000;
+
 #[derive(Clone, Copy)]
 enum Episode {
     Kill,
@@ -47,6 +64,10 @@ enum Episode {
     Rollback,
     /// Kills more than f servers.
     Outage,
+    /// Kills f + 1 servers.
+    QuorumLoss,
+    /// Kills all servers.
+    PowerLoss,
     /// Splits the servers into halves, so that neither has a quorum.
     Partition,
 }
@@ -94,12 +115,33 @@ impl FaultSchedule {
         self.events
     }
 
-    /// Makes 12 servers and then the leader of the rest lie, cycling through the modes.
+    /// Kills 13 servers twice while the slot is mixed: at full scale, 2 s and 24 s after its end.
+    pub fn build_slots(mut self, header: &Header) -> Vec<Event> {
+        let mut at_ms = u64::from(header.get_slot_settings().slot_s) * 1000;
+        let (length_ms, target) = (
+            u64::from(header.get_uncompressed_slot_s()) * 1000,
+            Target::Indexes(self.draw_servers(self.fault_limit)),
+        );
+        for delay_ms in [length_ms / 300, length_ms * 19 / 600] {
+            self.push(at_ms + delay_ms, Action::Kill, target.clone(), None);
+            at_ms += delay_ms + SLOT_FAULT_MS;
+            self.push(at_ms, Action::Restart, target.clone(), None);
+        }
+        self.events
+    }
+
+    /// Makes 12 servers and then the leader of the rest lie, cycling through the modes. The 12 also
+    /// lie when they mix.
     pub fn build_byzantine_storm(mut self) -> Vec<Event> {
         let servers = self.draw_servers(self.fault_limit - 1);
         let targets = servers.into_iter().map(|index| Target::Indexes(vec![index]));
         let targets = targets.chain([Target::Role(Role::Leader)]);
+        let mut mixing_modes = Mode::OF_MIXING.into_iter().cycle();
         for (target, mode) in targets.zip(Mode::IN_PROFILES.into_iter().cycle()) {
+            // A silent server tells no other lie, and "leader" would name another server.
+            if mode != Mode::Withhold && matches!(target, Target::Indexes(_)) {
+                self.push(STORM_FAULT_MS, Action::Byzantine, target.clone(), mixing_modes.next());
+            }
             self.push(STORM_FAULT_MS, Action::Byzantine, target, Some(mode));
         }
         self.events
@@ -153,6 +195,34 @@ impl FaultSchedule {
         self.events
     }
 
+    /// Hits each stage of the first DKG with one kind of fault, and each stage of the batches with every
+    /// kind. Returns the faults with the holds that keep those stages pending.
+    pub fn build_stages(mut self) -> (Vec<Event>, Vec<Hold>) {
+        use {Episode::*, Stage::*};
+        let mut kinds = [Kill, Pause, Isolate, Wipe, PowerLoss, QuorumLoss];
+        kinds.shuffle(&mut self.rng);
+        let (disk_losers, mut holds) = (self.draw_servers(self.fault_limit), Vec::new());
+        let dkg_episodes = [ReceiverKey, Dealing, Readiness].into_iter().zip(kinds);
+        let batch_episodes =
+            kinds.into_iter().flat_map(|kind| BATCH_STAGES.map(|stage| (stage, kind)));
+        let dkg_episodes = dkg_episodes.zip((0..).step_by(DKG_EPISODE_MS as usize));
+        let batch_episodes =
+            batch_episodes.zip((STAGE_SENDS_S.start * 1000..).step_by(BATCH_EPISODE_MS as usize));
+        for ((stage, kind), start_ms) in dkg_episodes.chain(batch_episodes) {
+            let from_ms = BATCH_STAGES.contains(&stage).then_some(start_ms);
+            let fault_ms = start_ms
+                + if from_ms.is_some() { HOLD_MS } else { DKG_EPISODE_MS - STAGE_FAULT_MS };
+            holds.push(Hold { stage, from_ms, until_ms: fault_ms + HOLD_MARGIN_MS });
+            self.push_episode(
+                kind,
+                fault_ms..fault_ms + STAGE_FAULT_MS,
+                &disk_losers,
+                self.fault_limit,
+            );
+        }
+        (self.events, holds)
+    }
+
     /// Runs one episode of each kind, then random ones, while some servers lie in changing modes.
     /// The servers that ever lie or lose their disk number at most f, as the promises assume.
     pub fn build_chaos(mut self, duration_ms: u64) -> Vec<Event> {
@@ -184,25 +254,37 @@ impl FaultSchedule {
                     modes.next(),
                 );
             }
-            self.push_episode(episode, start_ms..end_ms, disk_losers);
+            let count = self.rng.random_range(1..=disk_losers.len());
+            self.push_episode(episode, start_ms..end_ms, disk_losers, count);
             start_ms = end_ms + CHAOS_GAP_MS;
         }
     }
 
-    fn push_episode(&mut self, episode: Episode, time_ms: Range<u64>, disk_losers: &[usize]) {
+    fn push_episode(
+        &mut self,
+        episode: Episode,
+        time_ms: Range<u64>,
+        disk_losers: &[usize],
+        count: usize,
+    ) {
         use Action::*;
-        let count = self.rng.random_range(1..=disk_losers.len());
         let target = match episode {
             Episode::KillLeader | Episode::PauseLeader => Target::Role(Role::Leader),
             Episode::Wipe | Episode::Rollback => {
                 Target::Indexes(disk_losers.sample(&mut self.rng, count).copied().collect())
             }
             Episode::Outage => Target::Indexes(self.draw_servers(self.fault_limit + count)),
+            Episode::QuorumLoss => Target::Indexes(self.draw_servers(self.fault_limit + 1)),
+            Episode::PowerLoss => Target::Indexes((0..self.server_count).collect()),
             Episode::Partition => Target::Indexes(self.draw_servers(self.server_count / 2)),
             _ => Target::Indexes(self.draw_servers(count)),
         };
         let (begin, end): (Action, &[Action]) = match episode {
-            Episode::Kill | Episode::KillLeader | Episode::Outage => (Kill, &[Restart]),
+            Episode::Kill
+            | Episode::KillLeader
+            | Episode::Outage
+            | Episode::QuorumLoss
+            | Episode::PowerLoss => (Kill, &[Restart]),
             Episode::Pause | Episode::PauseLeader => (Pause, &[Resume]),
             Episode::Isolate | Episode::Partition => (Isolate, &[Heal]),
             Episode::Wipe => (Kill, &[Wipe, Restart]),

@@ -167,7 +167,7 @@ mod tests {
 
     #[test]
     fn shutdown_keeps_the_backlog_of_a_mailbox_at_every_scale_and_fits_one_disk() {
-        for (scale, expected_mailbox_count) in [(1.0, 8192), (0.25, 128), (0.1, 128), (0.01, 64)] {
+        for (scale, expected_mailbox_count) in [(1.0, 8192), (0.25, 256), (0.1, 256), (0.01, 64)] {
             let header =
                 generate_variant(Profile::Shutdown, scale, 1, 40, Variant::default()).header;
             assert_eq!(count_mailboxes(header.users) - 1, expected_mailbox_count);

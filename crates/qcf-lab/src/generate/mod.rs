@@ -4,24 +4,22 @@ mod cover;
 mod faults;
 mod harder_target;
 pub mod recipients;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 
-use qcf_protocol::{
-    SlotSettings,
-    constants::{MAX_NOTE_SIZE, MAX_SLOT_S},
-    envelope::Role,
-};
+use qcf_protocol::constants::{MAX_NOTE_SIZE, MAX_SLOT_S};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
-    faults::{FaultSchedule, OUTAGE_S},
+    faults::{FaultSchedule, OUTAGE_S, STAGE_SENDS_S},
     recipients::{RecipientModel, format_user_address},
 };
 use crate::{
     phone::{LinkOptions, PhoneLink},
     reference,
-    trace::{Event, Header, MixAction, MixFault, Operation, Ramp, ReferencePhones, Trace},
+    trace::{Event, FULL_SLOT_S, Header, Operation, Ramp, ReferencePhones, Trace},
 };
 
 // The reference setting, at scale 1. Rates are per second.
@@ -47,10 +45,10 @@ const HOT_SPOT_RATE: f64 = 75.0;
 const FLOOD_RATE: f64 = 2.0;
 const HOT_ADDRESS: &str = "hot-spot@example.org";
 const MIN_SCALED_SLOT_S: u32 = 30;
-/// Sends stop this long before the slot's end, so that none takes the next slot. Reservations end
-/// 10 s before it.
-const SLOT_MARGIN_S: u64 = 16;
-const MIX_OUTAGE_MS: u32 = 3000;
+/// A sender takes the next slot in the last half of a slot, or its last 24 s (docs/sending.md).
+const MAX_SLOT_LEAD_S: u64 = 24;
+/// Sends stop this much earlier, so that none takes the next slot.
+const SLOT_MARGIN_S: u64 = 2;
 const MIN_BODY_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -77,10 +75,12 @@ pub enum Profile {
     Recovery,
     /// The peak while 13 servers try to stall the others, also just after a restart of all
     Hostile,
-    /// A slot of 10 minutes at 500 sends a second is released during a storm; both its mixes are killed
+    /// A slot of 10 minutes at 500 sends a second is mixed during a storm; 13 servers are killed twice
     Slots,
     /// In such a slot, one unlisted address gets 45,000 sends and a flood of 8 cores
     HotSpot,
+    /// Kills, pauses, partitions, wipes and outages hit each stage of a DKG and of the batches
+    Stages,
     /// 10 million users in 5 regions: 300,000 slow phones reconnect in 180 s after 7 days; 13 servers are killed
     Shutdown,
     /// 10 million users in 5 regions: 1 million phones reconnect in 120 s, a tenth with a person waiting; 13 servers are killed
@@ -151,18 +151,10 @@ pub fn generate_variant(
         Profile::Shutdown | Profile::Alert | Profile::Eviction => {
             generator.add_harder_target(profile)
         }
+        Profile::Stages => generator.add_sends(STAGE_SENDS_S, SEND_RATE),
         Profile::Ramp => generator.add_ramp(),
-        Profile::Slots => {
-            let [end_ms, slot_ms] = generator.add_slot(0.0).map(|time_s| time_s * 1000);
-            // At full scale, while the batch is sent and while the release is submitted.
-            for (mix, delay_ms) in [(Role::Entry, slot_ms / 300), (Role::Exit, slot_ms / 25)] {
-                let fault = MixFault { action: MixAction::Kill, mix, for_ms: MIX_OUTAGE_MS };
-                let event =
-                    Event { at_ms: end_ms + delay_ms, operation: Operation::MixFault(fault) };
-                generator.trace.events.push(event);
-            }
-        }
-        Profile::HotSpot => drop(generator.add_slot(HOT_SPOT_RATE + FLOOD_RATE)),
+        Profile::Slots => generator.add_slot(0.0),
+        Profile::HotSpot => generator.add_slot(HOT_SPOT_RATE + FLOOD_RATE),
         Profile::Onboarding => {
             generator.add_sends(0..ONBOARDING_S, SEND_RATE);
             generator.add_registrations(0..ONBOARDING_S, ONBOARDING_RATE);
@@ -192,7 +184,13 @@ pub fn generate_variant(
         Profile::OutageStorm => schedule.build_outage_storm(),
         Profile::LeaderCrash => schedule.build_leader_crash(),
         Profile::Chaos => schedule.build_chaos(PEAK_S * 1000),
-        Profile::Peak | Profile::Ramp | Profile::Slots | Profile::HotSpot => Vec::new(),
+        Profile::Stages => {
+            let (faults, holds) = schedule.build_stages();
+            trace.header.holds = holds;
+            faults
+        }
+        Profile::Slots => schedule.build_slots(&trace.header),
+        Profile::Peak | Profile::Ramp | Profile::HotSpot => Vec::new(),
     });
     // The sort is stable, so faults at the same time keep their order.
     trace.events.sort_by_key(|event| event.at_ms);
@@ -242,16 +240,15 @@ impl Generator {
     }
 
     /// Fills one slot at the peak rate, plus `hot_rate` to one unlisted address, and starts a storm
-    /// at its end. That storm has no sends, which would wait for another slot. Returns `slot_s`,
-    /// and the slot's length without compression.
-    fn add_slot(&mut self, hot_rate: f64) -> [u64; 2] {
-        let full_s = SlotSettings::DEFAULT.slot_s;
+    /// at its end. That storm has no sends, which would wait for another slot.
+    fn add_slot(&mut self, hot_rate: f64) {
+        let full_s = FULL_SLOT_S;
         let scaled_s = ((f64::from(full_s) * self.scale) as u32).clamp(MIN_SCALED_SLOT_S, full_s);
         let slot_s =
             u64::from(*self.trace.header.slot_s.insert(self.variant.slot_s.unwrap_or(scaled_s)));
         self.trace.header.compressed_slot = self.variant.compress_slot;
         let length_s = if self.variant.compress_slot { full_s.into() } else { slot_s };
-        let window_s = 0..slot_s - SLOT_MARGIN_S;
+        let window_s = 0..slot_s - slot_s.div_ceil(2).min(MAX_SLOT_LEAD_S) - SLOT_MARGIN_S;
         self.add_sends(window_s.clone(), SEND_RATE * length_s as f64 / window_s.end as f64);
         for _ in 0..self.count_arrivals(0..length_s, hot_rate) {
             let operation = Operation::Send { to: HOT_ADDRESS.into(), body_bytes: MAX_NOTE_SIZE };
@@ -261,7 +258,6 @@ impl Generator {
             self.add_reconnections(slot_s, |quantile| quantile);
             self.add_registrations(slot_s..slot_s + STORM_S, REGISTRATION_RATE);
         }
-        [slot_s, length_s]
     }
 
     fn add_reconnections(&mut self, start_s: u64, get_fraction: fn(f64) -> f64) {
@@ -354,161 +350,5 @@ impl Generator {
     fn push(&mut self, window_s: Range<u64>, operation: Operation) {
         let at_ms = self.rng.random_range(window_s.start * 1000..window_s.end * 1000);
         self.trace.events.push(Event { at_ms, operation });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
-
-    use clap::ValueEnum;
-
-    use super::*;
-    use crate::trace::{Action, Mode, Target};
-
-    fn generate_trace(profile: Profile, scale: f64, seed: u64, server_count: usize) -> Trace {
-        generate_variant(profile, scale, seed, server_count, Variant::default())
-    }
-
-    fn count_events(trace: &Trace, predicate: impl Fn(&Operation) -> bool) -> usize {
-        trace.events.iter().filter(|event| predicate(&event.operation)).count()
-    }
-
-    #[test]
-    fn every_profile_is_a_valid_trace_that_depends_only_on_its_seed() {
-        for profile in Profile::value_variants() {
-            for server_count in [4, 7, 40] {
-                let trace = generate_trace(*profile, 0.001, 7, server_count);
-                let mut bytes = Vec::new();
-                trace.write(&mut bytes).unwrap();
-                assert_eq!(Trace::parse(bytes.as_slice()).unwrap(), trace);
-                assert_eq!(generate_trace(*profile, 0.001, 7, server_count), trace);
-                assert_ne!(generate_trace(*profile, 0.001, 8, server_count).events, trace.events);
-            }
-        }
-    }
-
-    #[test]
-    fn storm_scales_load_but_not_duration_or_faults() {
-        let trace = generate_trace(Profile::Storm, 0.1, 1, 40);
-        assert_eq!((trace.header.users, trace.header.count_backlog_records()), (200_000, 180_000));
-        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Fetch { .. })), 30_000);
-        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Send { .. })), 3_000);
-        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Register { .. })), 120);
-        assert!((59_900..60_000).contains(&trace.get_duration_ms()));
-        let faults = trace.list_faults();
-        assert!(matches!(&faults[0].1.nodes, Some(Target::Indexes(list)) if list.len() == 12));
-        assert!(matches!(faults[1].1.nodes, Some(Target::Role(_))));
-
-        // Half of the sends go to 750 reporters, whose harmonic number is 7.2: 208 to the first.
-        let top_count = count_events(
-            &trace,
-            |op| matches!(op, Operation::Send { to, .. } if to == "user0@example.org"),
-        );
-        assert!((160..260).contains(&top_count), "{top_count}");
-    }
-
-    #[test]
-    fn outage_storm_restarts_28_servers_when_its_phones_begin_to_reconnect() {
-        let trace = generate_trace(Profile::OutageStorm, 0.1, 1, 40);
-        assert_eq!(trace.header, generate_trace(Profile::Storm, 0.1, 1, 40).header);
-        assert_eq!(
-            (trace.header.desks.len(), trace.header.reference_phones.unwrap().count),
-            (30, 100)
-        );
-        let describe_fault = |(at_ms, fault): (u64, crate::trace::Fault)| match fault.nodes {
-            Some(Target::Indexes(indexes)) => (at_ms, fault.action, indexes.len()),
-            _ => (at_ms, fault.action, 1),
-        };
-        assert_eq!(
-            Vec::from_iter(trace.list_faults().into_iter().map(describe_fault)),
-            [(15_000, Action::Kill, 40), (75_000, Action::Restart, 28), (85_000, Action::Kill, 1)]
-        );
-        let count_fetches = |times_ms: Range<u64>| {
-            let events = trace.events.iter().filter(|event| times_ms.contains(&event.at_ms));
-            events.filter(|event| matches!(event.operation, Operation::Fetch { .. })).count()
-        };
-        assert_eq!([10_000..75_000, 75_000..135_000].map(count_fetches), [0, 30_000]);
-        assert!((22_000..23_000).contains(&count_fetches(75_000..105_000)));
-    }
-
-    #[test]
-    fn cold_storm_differs_from_the_storm_only_in_its_start() {
-        let mut expected = generate_trace(Profile::Storm, 0.01, 1, 40);
-        expected.header.cold_start = true;
-        assert_eq!(generate_trace(Profile::StormCold, 0.01, 1, 40), expected);
-    }
-
-    #[test]
-    fn onboarding_has_13_servers_that_forge_or_delay_shares_from_the_start() {
-        let trace = generate_trace(Profile::Onboarding, 1.0, 1, 40);
-        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Register { .. })), 6_000);
-        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Send { .. })), 30_000);
-        let (mut byzantine_servers, mut modes) = (BTreeSet::new(), Vec::new());
-        for (at_ms, fault) in trace.list_faults() {
-            let Some(Target::Indexes(indexes)) = fault.nodes else { panic!("{fault:?}") };
-            modes.push((at_ms, fault.mode.unwrap(), indexes.len()));
-            byzantine_servers.extend(indexes);
-        }
-        assert_eq!(modes, [(0, Mode::ForgeShare, 7), (0, Mode::SlowShare, 6)]);
-        assert_eq!(byzantine_servers.len(), 13);
-    }
-
-    #[test]
-    fn recovery_wipes_one_server_that_holds_the_storm_backlog() {
-        let trace = generate_trace(Profile::Recovery, 0.1, 1, 40);
-        let storm_header = generate_trace(Profile::Storm, 0.1, 1, 40).header;
-        assert_eq!(trace.header, Header { reference_phones: None, ..storm_header });
-        assert_eq!(count_events(&trace, |op| matches!(op, Operation::Fetch { .. })), 1_200);
-        let faults = trace.list_faults();
-        let actions = Vec::from_iter(faults.iter().map(|(_, fault)| fault.action));
-        assert_eq!(actions, [Action::Kill, Action::Wipe, Action::Restart]);
-        assert!(matches!(&faults[0].1.nodes, Some(Target::Indexes(list)) if list.len() == 1));
-        assert!(faults.iter().all(|(_, fault)| fault.nodes == faults[0].1.nodes));
-    }
-
-    #[test]
-    fn hostile_is_the_peak_with_the_same_13_servers_in_each_mode_and_a_restart_of_all() {
-        let mut trace = generate_trace(Profile::Hostile, 0.01, 1, 40);
-        let (mut servers_by_mode, mut other_faults) = (BTreeMap::new(), Vec::new());
-        for (_, fault) in trace.list_faults() {
-            let Some(Target::Indexes(indexes)) = fault.nodes else { panic!("{fault:?}") };
-            match fault.mode {
-                Some(mode) => {
-                    servers_by_mode.entry(mode).or_insert(BTreeSet::new()).extend(indexes)
-                }
-                None => other_faults.push((fault.action, indexes.len())),
-            }
-        }
-        assert_eq!(other_faults, [(Action::Kill, 40), (Action::Restart, 40)]);
-        let byzantine_servers = &servers_by_mode[&Mode::Exhaust];
-        assert_eq!(byzantine_servers.len(), 13);
-        assert_eq!(
-            servers_by_mode,
-            Mode::HOSTILE.map(|mode| (mode, byzantine_servers.clone())).into()
-        );
-        trace.events.retain(|event| !matches!(event.operation, Operation::Fault(_)));
-        assert_eq!(trace.events, generate_trace(Profile::Peak, 0.01, 1, 40).events);
-    }
-
-    #[test]
-    fn chaos_uses_every_action_and_mode_on_at_most_f_untrusted_servers() {
-        for seed in 0..20 {
-            let faults = generate_trace(Profile::Chaos, 0.001, seed, 40).list_faults();
-            let actions: BTreeSet<_> = faults.iter().map(|(_, fault)| fault.action).collect();
-            let modes: BTreeSet<_> = faults.iter().filter_map(|(_, fault)| fault.mode).collect();
-            assert_eq!((actions.len(), modes.len()), (9, Mode::IN_PROFILES.len()));
-            let mut untrusted = BTreeSet::<usize>::new();
-            for (_, fault) in &faults {
-                if let (
-                    Action::Byzantine | Action::Wipe | Action::Rollback,
-                    Some(Target::Indexes(indexes)),
-                ) = (fault.action, &fault.nodes)
-                {
-                    untrusted.extend(indexes);
-                }
-            }
-            assert!(untrusted.len() <= 13);
-        }
     }
 }

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use qcf_crypto::hash::hash_labeled;
-use qcf_protocol::{Checkpoint, envelope::Role};
+use qcf_protocol::Checkpoint;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +25,9 @@ pub use self::{encoded::Encoded, operations::*, servers::*, votes::*, writer::Hi
 use crate::trace;
 
 /// Version 2 adds the `votes` and `invalid_block` lines, and the samples' `disk_bytes`. Version 3
-/// adds the `phone` lines.
-pub const HISTORY_VERSION: u32 = 3;
+/// adds the `phone` lines. In version 4 the servers mix, and it adds the `batch` lines.
+pub const HISTORY_VERSION: u32 = 4;
+const FIRST_SERVER_MIXING_VERSION: u32 = 4;
 /// In lines.
 const PARSE_BATCH_SIZE: usize = 8192;
 
@@ -54,6 +55,7 @@ pub enum Entry {
     InvalidBlock(InvalidBlockEntry),
     Server(ServerEntry),
     Log(LogEntry),
+    Batch(BatchEntry),
 }
 
 /// The setting of a replay.
@@ -75,7 +77,7 @@ pub struct Run {
     /// The round trip that the lab added to the links.
     pub added_round_trip_ms: u64,
     pub relay_delay_ms: u64,
-    /// When a mix was killed or paused.
+    /// When a separate mix was killed or paused, before version 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mix_faults_ms: Vec<MixFaultSpan>,
 }
@@ -86,7 +88,20 @@ pub struct MixFaultSpan {
     pub start: u64,
     pub end: u64,
     /// The mix's role in the slot of time 0. Releases before 0.3 did not record it.
-    pub mix: Option<Role>,
+    pub mix: Option<MixRole>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MixRole {
+    Entry,
+    Exit,
+}
+
+impl Run {
+    pub fn has_server_mixing(&self) -> bool {
+        self.version >= FIRST_SERVER_MIXING_VERSION
+    }
 }
 
 impl CheckpointId {

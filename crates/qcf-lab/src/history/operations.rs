@@ -2,8 +2,8 @@
 
 use qcf_crypto::hash::hash_parts;
 use qcf_protocol::{
-    AttestationProof, Checkpoint, Digest, HeadProof, LogId, Nonce, NonceProof, ReceiptProof,
-    Record, ServerIndex,
+    AttestationProof, Checkpoint, Digest, Head, HeadProof, Inclusion, LogId, Nonce, NonceProof,
+    Record, SavedProof, ServerIndex, mixing::ManifestProof,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +72,8 @@ pub struct UploadEvidence {
     pub slot: u64,
     /// When the first step of the send ended.
     pub end_us: i64,
-    /// Whether the entry said that it had synced the envelope.
+    /// Whether the sender holds an acceptance. Before version 4, whether the entry mix said that it
+    /// had synced the envelope.
     pub is_acknowledged: bool,
 }
 
@@ -91,14 +92,21 @@ pub struct Resolution {
     pub receipt: Option<ReceiptEvidence>,
 }
 
-/// A [`ReceiptProof`] without its checkpoint and record.
+/// A [`SavedProof`] without its checkpoint and record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReceiptEvidence {
     pub checkpoint: CheckpointId,
     pub log: LogId,
     pub position: u64,
-    pub head: Encoded<HeadProof>,
-    pub path: Encoded<Vec<Digest>>,
+    #[serde(flatten)]
+    pub inclusion: InclusionEvidence,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum InclusionEvidence {
+    Log { head: Encoded<HeadProof>, path: Encoded<Vec<Digest>> },
+    Manifest { manifest: Encoded<Box<ManifestProof>> },
 }
 
 /// `call.end_us` is when the last page was verified.
@@ -217,6 +225,10 @@ impl SendEntry {
         self.submission.as_ref()?.upload
     }
 
+    pub fn is_accepted(&self) -> bool {
+        self.get_upload().is_some_and(|upload| upload.is_acknowledged)
+    }
+
     /// Returns since when the send has waited for more than the end of its slot.
     pub fn get_due_us(&self) -> Option<i64> {
         self.get_upload().and(self.submission.as_ref()).map(|submission| submission.start_us)
@@ -224,14 +236,30 @@ impl SendEntry {
 }
 
 impl ReceiptEvidence {
-    pub fn new(proof: &ReceiptProof, checkpoint: CheckpointId) -> Self {
-        let (head, path) = (Encoded(proof.head.clone()), Encoded(proof.path.clone()));
-        Self { checkpoint, log: proof.log, position: proof.position, head, path }
+    pub fn new(proof: &SavedProof, checkpoint: CheckpointId) -> Self {
+        let inclusion = match proof.inclusion.clone() {
+            Inclusion::Log { head, path } => {
+                InclusionEvidence::Log { head: Encoded(head), path: Encoded(path) }
+            }
+            Inclusion::Manifest(proof) => InclusionEvidence::Manifest { manifest: Encoded(proof) },
+        };
+        Self { checkpoint, log: proof.log, position: proof.position, inclusion }
     }
 
-    pub fn to_proof(&self, checkpoint: Checkpoint, record: Record) -> ReceiptProof {
-        let (head, path) = (self.head.0.clone(), self.path.0.clone());
-        ReceiptProof { checkpoint, log: self.log, head, position: self.position, record, path }
+    pub fn to_proof(&self, checkpoint: Checkpoint, record: Record) -> SavedProof {
+        let inclusion = match self.inclusion.clone() {
+            InclusionEvidence::Log { head, path } => Inclusion::Log { head: head.0, path: path.0 },
+            InclusionEvidence::Manifest { manifest } => Inclusion::Manifest(manifest.0),
+        };
+        SavedProof { checkpoint, log: self.log, position: self.position, record, inclusion }
+    }
+
+    /// Returns the head of the record's log, which a proof from a manifest lacks.
+    pub fn get_head(&self) -> Option<&Head> {
+        match &self.inclusion {
+            InclusionEvidence::Log { head, .. } => Some(&head.0.head),
+            InclusionEvidence::Manifest { .. } => None,
+        }
     }
 }
 

@@ -1,9 +1,9 @@
-//! The history lines that the supervisors of servers, relays and mixes write.
+//! The history lines that the supervisors of servers and relays write.
 //! Times are microseconds from time 0 on the supervisor's clock.
 
 use std::collections::BTreeMap;
 
-use qcf_protocol::{Digest, LogId, ServerIndex};
+use qcf_protocol::{Digest, LogId, ServerIndex, mixing::ManifestEntry};
 use serde::{Deserialize, Serialize};
 
 use super::Encoded;
@@ -56,6 +56,7 @@ pub struct SampleEntry {
 pub enum ProcessKind {
     Server,
     Relay,
+    /// Before version 4.
     Mix,
 }
 
@@ -121,4 +122,16 @@ pub struct LogEntry {
     /// read after all others, so that their logs are prefixes of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leaves: Option<Encoded<Vec<Digest>>>,
+}
+
+/// A batch of which the reference server has envelopes or a manifest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchEntry {
+    pub slot: u64,
+    pub index: u16,
+    /// `None` if the envelopes have been deleted.
+    pub envelope_count: Option<u64>,
+    /// The period of its records.
+    pub period: u32,
+    pub manifest: Encoded<Vec<ManifestEntry>>,
 }

@@ -48,6 +48,7 @@ pub enum BlockDefect {
     ExpiredRecord,
     #[serde(alias = "exceeded_allowance")]
     MissingWork,
+    /// Before version 4 of the history.
     ForgedPass,
     FutureTime,
     PastTime,
@@ -73,7 +74,7 @@ impl SignedVote {
 }
 
 impl BlockDefect {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 17] = [
         Self::ReplayedRecord,
         Self::WrongView,
         Self::WrongParent,
@@ -81,7 +82,6 @@ impl BlockDefect {
         Self::DuplicateRecord,
         Self::ExpiredRecord,
         Self::MissingWork,
-        Self::ForgedPass,
         Self::FutureTime,
         Self::PastTime,
         Self::UnapprovedChange,

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use qcf_protocol::{Checkpoint, ReceiptProof};
+use qcf_protocol::{Checkpoint, SavedProof};
 
 use super::{CheckpointId, Entry, ReceiptEvidence};
 
@@ -49,7 +49,7 @@ impl HistoryWriter {
     }
 
     /// Writes the checkpoint of `proof`, and returns the rest of it.
-    pub fn write_receipt(&self, proof: &ReceiptProof) -> ReceiptEvidence {
+    pub fn write_receipt(&self, proof: &SavedProof) -> ReceiptEvidence {
         ReceiptEvidence::new(proof, self.write_checkpoint(&proof.checkpoint))
     }
 

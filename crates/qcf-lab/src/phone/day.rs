@@ -18,7 +18,7 @@ use crate::{generate::recipients::format_user_address, history::FetchOutcome};
 const SYNC_COUNT: usize = 48;
 /// A reply mailbox is due every 4 hours on average.
 const SYNCS_PER_REPLY_READ: usize = 8;
-/// The cover of two mixes, and a mailbox's share of an ordinary day's requests and notices.
+/// The cover, and a mailbox's share of an ordinary day's requests and notices.
 const RECORDS_PER_SYNC: u64 = 25;
 const OWNER: &str = "owner@news.example";
 

@@ -19,6 +19,10 @@ impl Clock {
         Self { created: Instant::now(), created_us, start_unix_ms }
     }
 
+    pub fn get_start_unix_ms(&self) -> u64 {
+        self.start_unix_ms
+    }
+
     pub fn get_time_us(&self) -> i64 {
         self.convert_instant(std::time::Instant::now())
     }

@@ -1,10 +1,10 @@
 //! The role that moves a replay from phase to phase, and collects its history.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use qcf::runtime::get_unix_time_ms;
-use qcf_client::core::{Core, MixState};
+use qcf_client::core::Core;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -15,7 +15,10 @@ use super::{
     run_blocking,
     supervisor::get_dump_timeout,
 };
-use crate::history::{Entry, HISTORY_VERSION, MixFaultSpan, Run, ServerEntry};
+use crate::{
+    history::{Entry, HISTORY_VERSION, Run, ServerEntry},
+    holds::Hold,
+};
 
 /// Covers the ceremony and the start of 128 servers on a small machine, or writing 50 GB of old
 /// records.
@@ -28,7 +31,7 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_PRELOAD_RECORDS_PER_S: u64 = 100;
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(90);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-const MIX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const KEY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 struct Collector<'a> {
     host: &'a Host,
@@ -55,7 +58,7 @@ impl Collector<'_> {
         // Checking would take cores from a shard on this host.
         self.announce_phase("Waiting for the previous report");
         host.results.wait_until_idle().await;
-        let start_unix_ms = self.choose_start().await?;
+        let start_unix_ms = self.choose_start()?;
         exchange.publish(Topic::Start, &start_unix_ms).await?;
         self.announce_phase(&format!("Replaying {} s", trace.get_duration_ms().div_ceil(1000)));
         let clock = Clock::new(start_unix_ms);
@@ -63,7 +66,11 @@ impl Collector<'_> {
         self.announce_phase("Waiting for the last operations");
         let slot_length =
             Duration::from_secs(self.job.trace.header.get_slot_settings().slot_s.into());
-        self.wait_for_shards(Topic::Drained, PHASE_TIMEOUT + 3 * slot_length).await?;
+        self.wait_for_shards(
+            Topic::Drained,
+            PHASE_TIMEOUT + 2 * slot_length + host.get_delivery_timeout(&trace.header),
+        )
+        .await?;
 
         self.announce_phase("Ending the faults");
         let restore_us = clock.get_time_us();
@@ -92,15 +99,7 @@ impl Collector<'_> {
             final_height: final_height.unwrap_or(0),
             added_round_trip_ms: host.get_added_round_trip_ms(self.job),
             relay_delay_ms: host.options.delays.relay_delay_ms,
-            mix_faults_ms: trace
-                .list_mix_faults()
-                .into_iter()
-                .map(|(Range { start, end }, fault)| MixFaultSpan {
-                    start,
-                    end,
-                    mix: Some(fault.mix),
-                })
-                .collect(),
+            mix_faults_ms: Vec::new(),
         };
         self.start_writing_results(run, servers, reference);
         exchange.publish(Topic::Done, &()).await
@@ -114,7 +113,7 @@ impl Collector<'_> {
         self.wait_for_quorum().await?;
         let marker = host.cluster.get_layout().get_root().join(PRELOAD_MARKER);
         let record_count = if marker.try_exists()? { 0 } else { header.count_initial_records() };
-        // Another slot length applies only beyond the offers, so the preload runs meanwhile.
+        // Another slot length applies only beyond the open slots, so the preload runs meanwhile.
         if self.core.get_network().get_config().parameters.get_slot_settings()
             != self.job.trace.header.get_slot_settings()
         {
@@ -134,47 +133,36 @@ impl Collector<'_> {
             self.wait_for_quorum().await?;
         }
         self.announce_phase("Starting an epoch");
-        tokio::try_join!(self.start_epoch(), self.wait_for_mixes()).map(drop)
+        tokio::try_join!(self.start_epoch(), self.wait_for_mixing_key()).map(drop)
     }
 
-    /// Returns time 0 and publishes its route. It lies in a slot with the trace's settings, at the
+    /// Returns time 0. It lies in a slot with the trace's settings, at the
     /// start of a long one.
-    async fn choose_start(&self) -> Result<u64> {
+    fn choose_start(&self) -> Result<u64> {
         let network = self.core.get_network();
-        let first_slot = network.get_slot(network.get_config().slot_history.first_slot)?;
+        let first_slot = network.get_mixing_slot(network.get_config().slot_history.first_slot)?;
         let mut start_ms = (get_unix_time_ms() + START_DELAY.as_millis() as u64)
             .max(self.host.options.start_unix_ms.unwrap_or(0))
             .max(first_slot.start_ms);
         if self.job.trace.header.get_slot_settings().slot_s > 1 {
-            start_ms = network.get_slot_at(start_ms - 1)?.end_ms;
+            start_ms = network.get_mixing_slot(network.get_open_slots(start_ms - 1).start)?.end_ms;
         }
-        let slot = network.get_slot_at(start_ms)?;
-        let find_index = |key| network.get_mixes().iter().position(|mix| mix.identity_key == key);
-        let (route, delay_s) = (
-            [slot.entry, slot.exit].map(find_index),
-            start_ms.saturating_sub(get_unix_time_ms()) / 1000,
-        );
-        tracing::info!(
-            "Time 0 is {start_ms}, in {delay_s} s. Its route is {:?}",
-            Vec::from_iter(route.iter().flatten())
-        );
-        self.exchange.publish(Topic::Route, &route).await.map(|()| start_ms)
+        let delay_s = start_ms.saturating_sub(get_unix_time_ms()) / 1000;
+        tracing::info!("Time 0 is {start_ms}, in {delay_s} s");
+        Ok(start_ms)
     }
 
-    async fn wait_for_mixes(&self) -> Result<()> {
+    async fn wait_for_mixing_key(&self) -> Result<()> {
+        if self.job.trace.header.holds.iter().any(Hold::delays_first_key) {
+            return Ok(());
+        }
         let deadline = Instant::now() + QUORUM_TIMEOUT;
         loop {
-            let mixes = self.core.start_operation().check_mixes(QUORUM_TIMEOUT).await;
-            let Some(mix) = mixes.iter().find(|mix| mix.state != MixState::Active) else {
+            if self.core.start_operation().get_send_terms().await.is_ok_and(|it| it.has_key()) {
                 return Ok(());
-            };
-            ensure!(
-                Instant::now() < deadline,
-                "{} is {:?} after {QUORUM_TIMEOUT:?}",
-                mix.name,
-                mix.state
-            );
-            tokio::time::sleep(MIX_POLL_INTERVAL).await;
+            }
+            ensure!(Instant::now() < deadline, "no mixing key after {QUORUM_TIMEOUT:?}");
+            tokio::time::sleep(KEY_POLL_INTERVAL).await;
         }
     }
 
@@ -182,9 +170,7 @@ impl Collector<'_> {
     /// nothing clears the leader penalties, so that no trace inherits those of another.
     async fn start_epoch(&self) -> Result<()> {
         let parameters = self.core.get_network().get_genesis().config.parameters.clone();
-        let expected = parameters
-            .clone()
-            .with_mixes(parameters.mixes, self.job.trace.header.get_slot_settings());
+        let expected = parameters.with_server_mixing(self.job.trace.header.get_slot_settings());
         let cluster = self.host.cluster.clone();
         let change = run_blocking(move || cluster.change_parameters(|current| *current = expected));
         change.await.context("cannot change the parameters")?;
@@ -237,7 +223,6 @@ impl Collector<'_> {
         };
         let topics = ((0..servers.len()).map(Topic::ServerHistory))
             .chain((0..hosts.relays.len()).map(Topic::RelayHistory))
-            .chain((0..hosts.mixes.len()).map(Topic::MixHistory))
             .chain((0..hosts.shards.len()).map(Topic::ShardHistory))
             .chain((0..servers.len()).map(get_logs_topic));
         let get_path = |topic| self.host.work_directory.join(self.exchange.format_name(topic));

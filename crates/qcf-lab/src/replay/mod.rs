@@ -7,7 +7,6 @@ mod collector;
 mod exchange;
 pub mod files;
 mod mail;
-mod mix;
 pub mod plan;
 mod relay;
 mod results;
@@ -44,7 +43,11 @@ use self::{
     results::ResultWriter,
 };
 pub use self::{results::Outputs, shard::backlog::generate_initial_logs};
-use crate::{report::Report, trace::Trace};
+use crate::{
+    report::Report,
+    send::compute_delivery_timeout,
+    trace::{Header, Trace},
+};
 
 /// What remains of a compressed slot at the founding. Time 0 is its end.
 const FIRST_COMPRESSED_SLOT_S: u32 = 20;
@@ -200,9 +203,6 @@ async fn run_joined_roles(
     for index in list_local(&hosts.relays) {
         roles.spawn(relay::run_relay(host.clone(), exchange.clone(), index));
     }
-    for index in list_local(&hosts.mixes) {
-        roles.spawn(mix::run_mix(host.clone(), exchange.clone(), index));
-    }
     for index in list_local(&hosts.shards) {
         roles.spawn_on(
             shard::run_shard(host.clone(), exchange.reconnect()?, index),
@@ -269,6 +269,13 @@ impl Host {
         self.plan.estimate_round_trip_ms(longest_ms.unwrap_or(0))
     }
 
+    /// Returns how long a send waits for its receipt after its slot's end. Larger batches take longer.
+    fn get_delivery_timeout(&self, header: &Header) -> Duration {
+        let round_trip = Duration::from_millis(self.estimate_round_trip_ms());
+        compute_delivery_timeout(header.nodes, round_trip)
+            + Duration::from_secs(header.get_uncompressed_slot_s().into())
+    }
+
     fn has_short_periods(&self) -> bool {
         self.cluster.get_spec().period_ms < qcf_protocol::constants::DEFAULT_PERIOD_MS
     }
@@ -291,9 +298,8 @@ impl Host {
                 );
             } else {
                 *listed = desks;
-                let mixes = std::mem::take(&mut founding.parameters.mixes);
                 founding.parameters =
-                    founding.parameters.with_mixes(mixes, trace.header.get_slot_settings());
+                    founding.parameters.with_server_mixing(trace.header.get_slot_settings());
                 if let Some(slot_s) = trace.header.slot_s.filter(|_| trace.header.compressed_slot) {
                     founding.schedule.start_ms -=
                         u64::from(slot_s.saturating_sub(FIRST_COMPRESSED_SLOT_S)) * 1000;

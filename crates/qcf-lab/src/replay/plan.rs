@@ -21,7 +21,8 @@ use crate::{
     trace::Header,
 };
 
-const PLAN_VERSION: u32 = 2;
+/// Earlier clusters have separate mixes.
+const PLAN_VERSION: u32 = 3;
 /// The ports that a topology has for relays.
 const MAX_HOST_RELAY_COUNT: usize = 8;
 const PLAN_FILE: &str = "lab.json";
@@ -35,8 +36,6 @@ pub(super) const PRELOAD_MARKER: &str = "lab-preloaded";
 pub struct Hosts {
     pub servers: Vec<String>,
     pub relays: Vec<String>,
-    #[serde(default)]
-    pub mixes: Vec<String>,
     pub shards: Vec<String>,
     /// Runs the exchange and its mail sink, and writes the results.
     pub collector: String,
@@ -93,6 +92,7 @@ impl Plan {
             parameters: Parameters {
                 challenge_difficulty: FREE_SETTINGS.record_difficulty,
                 ..Parameters::new(get_default_mailbox_bits(self.user_count))
+                    .with_server_mixing(FREE_SETTINGS)
             },
             qcf_program: Some(program.clone().with_arguments(&["qcf"])),
             server_program: Some(program.with_arguments(&["serve"])),
@@ -129,33 +129,29 @@ impl Plan {
 
     /// Returns every host once.
     pub fn list_hosts(&self) -> Vec<&String> {
-        let Hosts { servers, relays, mixes, shards, collector } = &self.hosts;
+        let Hosts { servers, relays, shards, collector } = &self.hosts;
         let mut hosts: Vec<_> =
-            servers.iter().chain(relays).chain(mixes).chain(shards).chain([collector]).collect();
+            servers.iter().chain(relays).chain(shards).chain([collector]).collect();
         hosts.sort_unstable();
         hosts.dedup();
         hosts
     }
 
     fn build_topology(&self) -> Result<Topology> {
-        let Hosts { servers, relays, mixes, collector, .. } = &self.hosts;
+        let Hosts { servers, relays, collector, .. } = &self.hosts;
         let port_count = Self::count_ports(servers.len());
         ensure!(
             self.base_port.checked_add(port_count - 1).is_some(),
             "base port {} leaves fewer than {port_count} ports",
             self.base_port
         );
-        let mut topology =
-            Topology::on_loopback(self.base_port, servers.len(), 1)?.with_mixes(mixes.len())?;
+        let mut topology = Topology::on_loopback(self.base_port, servers.len(), 1)?;
         let assign_host = |endpoint: &mut Endpoint, host: &String| {
             *endpoint = self.build_endpoint(host, endpoint.listen.port());
         };
         for (server, host) in topology.servers.iter_mut().zip(servers) {
             let endpoints = [&mut server.peer, &mut server.gateway, &mut server.ceremony];
             endpoints.into_iter().for_each(|endpoint| assign_host(endpoint, host));
-        }
-        for (mix, host) in topology.mixes.iter_mut().zip(mixes) {
-            assign_host(&mut mix.gateway, host);
         }
         let first_relay_port = topology.relays[0].listen.port();
         topology.relays.clear();

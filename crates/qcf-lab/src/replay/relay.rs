@@ -21,8 +21,7 @@ pub(super) async fn run_relay(host: Arc<Host>, exchange: Exchange, index: usize)
     host.start_process(&process, &["qcf", "relay"]).await?;
     let sample_jobs = async {
         for (_, exchange) in host.list_pending_jobs(&exchange).await? {
-            let (kind, topic) = (ProcessKind::Relay, Topic::RelayHistory(index));
-            sample_job(&host, &exchange, &process, (kind, index), topic).await?;
+            sample_job(&host, &exchange, &process, index).await?;
         }
         Ok(())
     };
@@ -32,26 +31,26 @@ pub(super) async fn run_relay(host: Arc<Host>, exchange: Exchange, index: usize)
     }
 }
 
-pub(super) fn set_config_value(process: &Process, name: &str, value: u64) -> Result<()> {
+fn set_config_value(process: &Process, name: &str, value: u64) -> Result<()> {
     let mut config: toml::Table = std::fs::read_to_string(process.get_config_file())?.parse()?;
     config.insert(name.into(), i64::try_from(value)?.into());
     Ok(std::fs::write(process.get_config_file(), config.to_string())?)
 }
 
-/// Samples `process` during one trace, uploads the samples as `topic`, and waits for the trace's end.
-pub(super) async fn sample_job(
+/// Samples `process` during one trace, uploads the samples, and waits for the trace's end.
+async fn sample_job(
     host: &Host,
     exchange: &Exchange,
     process: &Process,
-    kind_and_index: (ProcessKind, usize),
-    topic: Topic,
+    index: usize,
 ) -> Result<()> {
+    let (identity, topic) = ((ProcessKind::Relay, index), Topic::RelayHistory(index));
     let clock = Clock::new(exchange.wait_for(Topic::Start).await?);
     let path = host.get_part_path(topic);
     let writer = HistoryWriter::create(&path)?;
     tokio::select! {
         result = exchange.wait_for::<()>(Topic::Restore) => result?,
-        never = sample_process(process, kind_and_index, None, clock, &writer) => match never {},
+        never = sample_process(process, identity, None, clock, &writer) => match never {},
     }
     writer.flush()?;
     exchange.upload_file(topic, &path).await?;

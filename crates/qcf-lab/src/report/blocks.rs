@@ -1,4 +1,4 @@
-//! The servers' own gaps. Receipts come once a slot, so theirs include the slot and the mixes.
+//! The servers' own gaps. Those between acceptances include the clients' search for a server.
 
 use std::ops::Range;
 

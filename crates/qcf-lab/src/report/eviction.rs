@@ -10,7 +10,7 @@ use crate::{history::FaultEntry, trace::Action};
 pub struct Eviction {
     pub wiped_server_count: usize,
     pub quorum_return_ms: i64,
-    /// Until the first receipt.
+    /// Until the first acceptance.
     pub first_write_ms: Option<i64>,
     /// Until every server that restarted after the outage's start voted again.
     pub all_voting_ms: Option<i64>,

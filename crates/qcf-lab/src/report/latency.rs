@@ -47,6 +47,13 @@ pub fn summarize_spans(spans: &[Span]) -> Summary {
     }
 }
 
+/// Returns `None` if an operation failed, and 0 if there were none.
+pub fn compute_mean_ms(spans: &[Span]) -> Option<f64> {
+    let latencies_us =
+        spans.iter().map(|span| span.is_success.then(|| span.end_us - span.start_us));
+    Some((latencies_us.sum::<Option<i64>>()? / spans.len().max(1) as i64 / 100) as f64 / 10.0)
+}
+
 /// Summarizes the spans that start in each window of `window_s` seconds, from time 0.
 pub fn summarize_windows(spans: &[Span], window_s: u64) -> Vec<Summary> {
     let mut windows: Vec<Vec<Span>> = Vec::new();

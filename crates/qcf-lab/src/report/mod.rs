@@ -20,7 +20,9 @@ use serde::Serialize;
 use self::{
     blocks::BlockGaps,
     eviction::{Eviction, summarize_eviction},
-    latency::{Span, Summary, find_longest_gap_us, summarize_spans, summarize_windows},
+    latency::{
+        Span, Summary, compute_mean_ms, find_longest_gap_us, summarize_spans, summarize_windows,
+    },
     outages::{InService, Outage, summarize_outages},
     phones::{PhoneDownloads, summarize_downloads},
     ramp::{RampResult, summarize_ramp},
@@ -36,7 +38,7 @@ use crate::{
         read_history,
     },
     statistics::{compute_ratio, get_percentile},
-    trace::{Action, Header},
+    trace::{Action, Header, Mode},
 };
 
 /// Error texts name servers, so an outage can produce thousands of them.
@@ -59,6 +61,8 @@ pub struct Report {
     pub in_service: InService,
     #[serde(flatten)]
     pub latency: ByOperation<Summary>,
+    /// From an acceptance to the mailbox. `None` if an accepted send got no receipt.
+    pub mean_delivery_ms: Option<f64>,
     /// The records after a fetch's cursor.
     pub fetch_records: Percentiles,
     /// The simulated fetches for which a person waited, and the others.
@@ -81,9 +85,12 @@ pub struct Report {
     pub longest_write_gap_views: Vec<View>,
     pub restarts: Vec<Restart>,
     pub crashes: Vec<CrashEntry>,
+    /// How often the servers lied in each mode of the trace.
+    pub lies: BTreeMap<Mode, u64>,
     pub faults: Vec<FaultEntry>,
     pub servers: Vec<Resources>,
     pub relays: Vec<Resources>,
+    /// Empty from version 4 of the history on.
     pub mixes: Vec<Resources>,
     /// One summary for each second, of the operations that were due in it.
     pub series: ByOperation<Vec<Summary>>,
@@ -91,8 +98,10 @@ pub struct Report {
 
 #[derive(Debug, Default, Serialize)]
 pub struct ByOperation<T> {
+    pub accept: T,
     pub send: T,
     pub submit: T,
+    pub delivery: T,
     pub fetch: T,
     pub inbox: T,
     pub phone: T,
@@ -152,7 +161,7 @@ struct Accumulator {
     spans: ByOperation<Vec<Span>>,
     /// The latency of each send's second step, moved to the time at which the send was due.
     scheduled_submits: Vec<Span>,
-    /// Each send without the time before the end of its slot.
+    /// Each send without the time before the end of its slot. Only separate mixes have gaps in them.
     due_sends: Vec<Span>,
     start_delays: Vec<Span>,
     send_calls: Vec<i64>,
@@ -187,6 +196,8 @@ pub fn write_report(history_file: &Path, report_file: &Path) -> Result<Report> {
 impl<T> ByOperation<T> {
     fn map<U>(&self, convert: impl Fn(&T) -> U) -> ByOperation<U> {
         ByOperation {
+            accept: convert(&self.accept),
+            delivery: convert(&self.delivery),
             send: convert(&self.send),
             submit: convert(&self.submit),
             fetch: convert(&self.fetch),
@@ -239,6 +250,11 @@ impl Accumulator {
     fn add_send(&mut self, send: &SendEntry) {
         let span = self.add_call(&send.call, send.outcome == SendOutcome::Saved);
         self.spans.send.push(span);
+        let upload_end_us = send.get_upload().map_or(span.end_us, |upload| upload.end_us);
+        let is_accepted =
+            send.get_upload().map_or(span.is_success, |upload| upload.is_acknowledged);
+        self.spans.accept.push(Span { end_us: upload_end_us, is_success: is_accepted, ..span });
+        self.spans.delivery.extend(is_accepted.then_some(Span { start_us: upload_end_us, ..span }));
         self.due_sends.push(Span { start_us: send.get_due_us().unwrap_or(span.start_us), ..span });
         self.send_calls.push(send.call.request_count as i64);
         let submit_us = send.submission.as_ref().map_or(0, |step| span.end_us - step.start_us);
@@ -285,15 +301,15 @@ impl Accumulator {
         let parameters = &network.get_config().parameters;
         let period = network.get_schedule().get_period(run.start_unix_ms);
         let mailbox_count = 1 << parameters.get_layout(period).mailbox_bits;
-        let (gap_us, gap_start_us) = find_longest_gap_us(&self.due_sends);
+        let writes = if run.has_server_mixing() { &self.spans.accept } else { &self.due_sends };
+        let (gap_us, gap_start_us) = find_longest_gap_us(writes);
         self.faults.sort_by_key(|fault| (fault.scheduled_us, fault.server));
         let gap_ms = gap_start_us / 1000..(gap_start_us + gap_us) / 1000;
         let initial_lengths = self.shards.iter().flat_map(|shard| &shard.initial_lengths);
         let first_samples = self.samples.values().filter_map(|samples| samples.first());
         let server_count = network.get_config().roster.members.len();
         let timeline = Timeline::new(server_count, self.faults.iter(), self.crashes.iter(), &[]);
-        let (outages, in_service) =
-            summarize_outages(timeline.list_outages(), &self.due_sends, &self.spans.submit);
+        let (outages, in_service) = summarize_outages(timeline.list_outages(), writes, &self.spans);
         let commits = self.commits.iter().map(|commit| (commit.height, commit.unix_ms));
         let commits_us = list_first_commits_us(commits.collect(), run.start_unix_ms);
         let load_end_us = self.start_delays.iter().map(|span| span.start_us).max().unwrap_or(0);
@@ -301,8 +317,16 @@ impl Accumulator {
             (self.summarize_generator(run.restore_us), self.list_restarts());
         let has_requested_phones =
             run.trace.reference_phones.is_some_and(|phones| phones.count > 0);
+        let (lies, mut warnings) =
+            (self.count_lies(), list_warnings(&generator, &self.phones, has_requested_phones));
+        let unused_modes = lies.iter().filter(|(_, count)| **count == 0);
+        warnings.extend(
+            unused_modes
+                .map(|(mode, _)| format!("no server lied in mode {}", serde_json::json!(mode))),
+        );
         Ok(Report {
-            warnings: list_warnings(&generator, &self.phones, has_requested_phones),
+            warnings,
+            lies,
             eviction: summarize_eviction(&outages, &self.faults, &restarts),
             blocks: BlockGaps::new(&commits_us, timeline.list_outages(), 0..load_end_us),
             violations: verdicts.violations,
@@ -321,6 +345,7 @@ impl Accumulator {
             ),
             restarts,
             latency: self.spans.map(|spans| summarize_spans(spans)),
+            mean_delivery_ms: compute_mean_ms(&self.spans.delivery),
             series: self.spans.map(|spans| summarize_windows(spans, 1)),
             generator,
             ramp: run
@@ -354,6 +379,11 @@ impl Accumulator {
                 challenge_difficulty: parameters.challenge_difficulty,
             },
         })
+    }
+
+    fn count_lies(&self) -> BTreeMap<Mode, u64> {
+        let count = |mode| self.servers.values().filter_map(|it| it.lie_counts.get(&mode)).sum();
+        self.faults.iter().filter_map(|fault| fault.mode).map(|mode| (mode, count(mode))).collect()
     }
 
     fn list_restarts(&self) -> Vec<Restart> {

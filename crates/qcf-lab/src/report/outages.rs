@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::latency::{Span, Summary, list_gaps_us, summarize_spans};
+use super::{
+    ByOperation,
+    latency::{Span, Summary, list_gaps_us, summarize_spans},
+};
 
 /// A time in which no quorum of running servers was connected. Times are from time 0.
 #[derive(Debug, PartialEq, Serialize)]
@@ -12,7 +15,7 @@ pub struct Outage {
     pub start_ms: i64,
     /// When the faults left a quorum again. `None` if they never did.
     pub end_ms: Option<i64>,
-    /// From `end_ms` to the next receipt. `None` if there was none.
+    /// From `end_ms` to the next acceptance. `None` if there was none.
     pub recovery_ms: Option<i64>,
 }
 
@@ -21,7 +24,8 @@ pub struct Outage {
 pub struct InService {
     pub longest_write_gap_ms: i64,
     pub longest_write_gap_start_ms: i64,
-    /// Without the submits that were pending during an outage or its recovery.
+    /// Without the operations that were pending during an outage or its recovery.
+    pub accept: Summary,
     pub submit: Summary,
 }
 
@@ -29,7 +33,7 @@ pub struct InService {
 pub fn summarize_outages(
     outages_us: &[Range<i64>],
     sends: &[Span],
-    submits: &[Span],
+    spans: &ByOperation<Vec<Span>>,
 ) -> (Vec<Outage>, InService) {
     let (mut outages, mut excluded_us) = (Vec::new(), Vec::new());
     for &Range { start, end } in outages_us {
@@ -54,10 +58,14 @@ pub fn summarize_outages(
     }
     let gap = gaps.into_iter().max_by_key(|gap| gap.end - gap.start).unwrap_or_default();
     let is_in_service = |span: &Span| !excluded_us.iter().any(|times| span.overlaps(times));
+    let summarize = |spans: &[Span]| {
+        summarize_spans(&Vec::from_iter(spans.iter().copied().filter(is_in_service)))
+    };
     let in_service = InService {
         longest_write_gap_ms: (gap.end - gap.start) / 1000,
         longest_write_gap_start_ms: gap.start / 1000,
-        submit: summarize_spans(&Vec::from_iter(submits.iter().copied().filter(is_in_service))),
+        accept: summarize(&spans.accept),
+        submit: summarize(&spans.submit),
     };
     (outages, in_service)
 }
@@ -72,6 +80,11 @@ mod tests {
 
     const OUTAGE_US: Range<i64> = 2_000_000..3_000_000;
 
+    fn summarize_outage(spans: Vec<Span>) -> (Vec<Outage>, InService) {
+        let by_operation = ByOperation { submit: spans.clone(), ..ByOperation::default() };
+        summarize_outages(&[OUTAGE_US], &spans, &by_operation)
+    }
+
     fn create_spans(times_ms: &[(i64, i64, bool)]) -> Vec<Span> {
         let create = |&(start_ms, end_ms, is_success): &(i64, i64, _)| Span {
             start_us: start_ms * 1000,
@@ -84,7 +97,7 @@ mod tests {
     #[test]
     fn an_outage_counts_until_the_next_receipt_and_no_longer() {
         let spans = create_spans(&[(0, 1000, true), (1900, 7000, true), (7001, 7900, true)]);
-        let (outages, in_service) = summarize_outages(&[OUTAGE_US], &spans, &spans);
+        let (outages, in_service) = summarize_outage(spans);
         assert_eq!(
             outages,
             [Outage { start_ms: 2000, end_ms: Some(3000), recovery_ms: Some(4000) }]
@@ -99,7 +112,7 @@ mod tests {
     #[test]
     fn service_that_never_resumes_is_a_gap() {
         let spans = create_spans(&[(0, 300, true), (1900, 9000, false)]);
-        let (outages, in_service) = summarize_outages(&[OUTAGE_US], &spans, &spans);
+        let (outages, in_service) = summarize_outage(spans);
         assert_eq!((outages[0].recovery_ms, in_service.longest_write_gap_ms), (None, 6000));
     }
 }

@@ -23,11 +23,13 @@ impl Report {
         parts.join("; ")
     }
 
-    fn list_latencies(&self) -> [(&str, &Summary); 6] {
+    fn list_latencies(&self) -> [(&str, &Summary); 8] {
         let latency = &self.latency;
         [
+            ("accept", &latency.accept),
             ("send", &latency.send),
             ("submit", &latency.submit),
+            ("delivery", &latency.delivery),
             ("fetch", &latency.fetch),
             ("inbox", &latency.inbox),
             ("phone", &latency.phone),
@@ -76,16 +78,16 @@ impl Report {
         for outage in self.outages.iter().filter(|outage| outage.end_ms.is_some()) {
             let recovery = outage.recovery_ms.map_or("none".into(), |ms| format!("after {ms} ms"));
             results.push(format!(
-                "first receipt since the outage from {} ms ended: {recovery}",
+                "first write since the outage from {} ms ended: {recovery}",
                 outage.start_ms
             ));
         }
         if !self.outages.is_empty() {
-            let InService { longest_write_gap_ms, longest_write_gap_start_ms, submit } =
+            let InService { longest_write_gap_ms, longest_write_gap_start_ms, accept, .. } =
                 &self.in_service;
-            let [p50, p99] = [submit.p50_ms, submit.p99_ms].map(format_ms);
+            let [p50, p99] = [accept.p50_ms, accept.p99_ms].map(format_ms);
             results.push(format!(
-                "outside outages: gap {longest_write_gap_ms} ms at {longest_write_gap_start_ms}, submit {p50}/{p99}"
+                "outside outages: gap {longest_write_gap_ms} ms at {longest_write_gap_start_ms}, accept {p50}/{p99}"
             ));
         }
         if let Some(longest_ms) =
@@ -105,6 +107,9 @@ impl Report {
             let bytes: u64 = self.servers.iter().map(|server| server.disk_read_bytes).sum();
             results.push(format!("read from the servers' disks: {} MB", bytes / 1_000_000));
         }
+        if !self.lies.is_empty() {
+            results.push(format!("lies: {}", serde_json::json!(self.lies)));
+        }
         results.extend(self.warnings.iter().map(|warning| format!("warning: {warning}")));
         results
     }
@@ -119,7 +124,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "{name:<10}{count:>9}{failed:>9}{p50:>9}{p99:>9}{max:>9}")?;
         }
         let (gap_ms, start_ms) = (self.longest_write_gap_ms, self.longest_write_gap_start_ms);
-        writeln!(formatter, "longest gap in receipts: {gap_ms} ms, from {start_ms} ms")?;
+        writeln!(formatter, "longest gap in writes: {gap_ms} ms, from {start_ms} ms")?;
         let (p50, p99) = (self.fetch_bytes.p50, self.fetch_bytes.p99);
         writeln!(formatter, "bytes per fetch: p50 {p50}, p99 {p99}")?;
         writeln!(formatter, "users per mailbox: {}", self.users_per_mailbox)?;

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::recorder::Recorder;
 use crate::{
     history::{Encoded, InvalidBlockEntry, SignedVote},
+    holds::Hold,
     trace::Mode,
 };
 
@@ -28,6 +29,12 @@ pub type LieCounts = BTreeMap<Mode, u64>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     pub mode: Option<Mode>,
+    /// One of [`Mode::OF_MIXING`], and `mode` is none of those.
+    #[serde(default)]
+    pub mixing_mode: Option<Mode>,
+    /// In Unix time.
+    #[serde(default)]
+    pub holds: Vec<Hold>,
     /// The servers that have a mode, and collude.
     pub byzantine_servers: BTreeSet<usize>,
     /// The servers whose messages are dropped.
@@ -133,8 +140,7 @@ impl Control {
         self.settings.read().clone()
     }
 
-    /// Returns how the server lies now, or `None` while it is honest.
-    pub fn get_mode(&self) -> Option<Mode> {
+    fn get_mode(&self) -> Option<Mode> {
         self.settings.read().mode
     }
 

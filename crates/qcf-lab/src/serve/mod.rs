@@ -10,8 +10,9 @@ mod relay_link;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use qcf::runtime::get_unix_time_ms;
 use qcf_consensus::{Inbound, PeerSender};
-use qcf_protocol::{Network, RecordGroup, Submission};
+use qcf_protocol::{Network, RecordGroup, Submission, mixing::Transaction};
 use qcf_server::{Handler, Hooks, InitialLogs, Ledger, ReplicaHandle};
 
 pub use self::commits::get_leader_schedule;
@@ -22,7 +23,10 @@ use self::{
     relay_link::DelayedHandler,
 };
 use crate::{
-    byzantine::ByzantineHooks, desk::DeskBacklog, replay::generate_initial_logs, trace::Trace,
+    byzantine::{ByzantineHooks, Layer},
+    desk::DeskBacklog,
+    replay::generate_initial_logs,
+    trace::Trace,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -33,13 +37,17 @@ pub struct LabHooks {
     files: ControlFiles,
     control: Arc<Control>,
     byzantine: ByzantineHooks,
+    /// Lies below `byzantine`, which takes it for the honest server.
+    mixing: ByzantineHooks,
 }
 
 impl LabHooks {
     pub fn new(server_directory: &Path) -> Self {
         let files = ControlFiles::new(server_directory);
         let control = Arc::new(Control::new(files.clone()));
-        Self { byzantine: ByzantineHooks::new(control.clone()), control, files }
+        let [byzantine, mixing] = [Layer::General, Layer::Mixing]
+            .map(|layer| ByzantineHooks::new(control.clone(), layer));
+        Self { byzantine, mixing, control, files }
     }
 }
 
@@ -60,12 +68,13 @@ impl Hooks for LabHooks {
     }
 
     fn wrap_peer_sender(&self, peer_sender: Arc<dyn PeerSender>) -> Arc<dyn PeerSender> {
-        self.byzantine
-            .wrap_peer_sender(Arc::new(SimulatedLinks::new(peer_sender, self.control.clone())))
+        let links = Arc::new(SimulatedLinks::new(peer_sender, self.control.clone()));
+        self.byzantine.wrap_peer_sender(self.mixing.wrap_peer_sender(links))
     }
 
     fn wrap_handler(&self, handler: Arc<dyn Handler>, replica: &ReplicaHandle) -> Arc<dyn Handler> {
-        let handler = self.byzantine.wrap_handler(handler, replica);
+        let handler =
+            self.byzantine.wrap_handler(self.mixing.wrap_handler(handler, replica), replica);
         let (control, files, replica) = (self.control.clone(), self.files.clone(), replica.clone());
         std::thread::spawn(move || {
             let mut commits = CommitLog::new(files.commits.clone());
@@ -92,8 +101,14 @@ impl Hooks for LabHooks {
         self.byzantine.admits_submission(submission)
     }
 
-    fn admits_group(&self, group: &Arc<RecordGroup>) -> bool {
-        self.byzantine.admits_group(group)
+    fn admits_group(&self, _group: &Arc<RecordGroup>) -> bool {
+        true
+    }
+
+    fn admits_transaction(&self, network: &Network, transaction: &Transaction) -> bool {
+        let (settings, time_ms) = (self.control.get_settings(), get_unix_time_ms());
+        !settings.holds.iter().any(|hold| hold.applies_to(network, transaction, time_ms))
+            && self.byzantine.admits_transaction(network, transaction)
     }
 
     fn intercept_message(&self, message: &Inbound) -> bool {

@@ -34,7 +34,7 @@ fn replay_with_header(mode: Mode, nodes: Value, header: Value, mut events: Vec<V
     let lab = Lab::create();
     let mut promises = vec!["P1", "P6", "Time", "Servers", "Votes"];
     promises.extend(events.iter().flat_map(|event| match event["op"].as_str() {
-        Some("send") => &["P5"][..],
+        Some("send") => &["P5", "P10"][..],
         Some("fetch") => &["P2", "P5"],
         Some("register") => &["P4", "P8"],
         _ => &[],

@@ -30,7 +30,7 @@ fn replay_mode(
     lab.write_trace("hostile", header, events);
     let replayed = lab.replay("hostile", "--rtt-ms 100 --relay-delay-ms 0");
 
-    expect_holds(&replayed, &["P1", "P5", "P6", "Time", "Servers", "Votes"]);
+    expect_holds(&replayed, &["P1", "P5", "P6", "P10", "Time", "Servers", "Votes"]);
     for resource in ["memory", "disk"] {
         expect_note(&replayed, "P6", resource);
     }

@@ -103,12 +103,12 @@ fn hosts_restart_all_servers_together_and_keep_their_modes() {
     });
 
     let replayed = lab.read_results("restart");
-    expect_holds(&replayed, &["P1", "P5", "P6", "Votes"]);
+    expect_holds(&replayed, &["P1", "P5", "P6", "P10", "Votes"]);
     assert_eq!(replayed.list_servers_that_lied(Mode::ForgeCertificate), [3]);
     let report = &replayed.report;
     assert_eq!(report["setting"]["record_difficulty"], 4);
     assert!(report["outages"][0]["recovery_ms"].is_i64(), "{}", report["outages"]);
-    assert!(report["in_service"]["submit"]["count"].as_u64() < report["submit"]["count"].as_u64());
+    assert!(report["in_service"]["accept"]["count"].as_u64() < report["accept"]["count"].as_u64());
 }
 
 #[test]

@@ -8,4 +8,5 @@ mod harder_target;
 mod harness;
 mod hostile;
 mod hosts;
+mod mixing;
 mod replay;

@@ -1,6 +1,6 @@
 use qcf::cluster::{Layout, count_running};
 use qcf_lab::{
-    history::{Entry, FetchOutcome, ProcessKind, SendOutcome},
+    history::{Entry, FetchOutcome, SendOutcome},
     phone::Phone,
 };
 use serde_json::json;
@@ -33,7 +33,10 @@ fn sampled_phones_decrypt_the_backlog_while_every_action_is_applied() {
     let replayed = lab.replay("faults", "--rtt-ms 40 --relay-delay-ms 0");
 
     expect_no_failure(&replayed, &[("send", 30), ("fetch", 3), ("inbox", 3), ("register", 1)]);
-    expect_holds(&replayed, &["P1", "P2", "P4", "P5", "P6", "P8", "Time", "Servers", "Votes"]);
+    expect_holds(
+        &replayed,
+        &["P1", "P2", "P4", "P5", "P6", "P8", "P10", "Time", "Servers", "Votes"],
+    );
     assert!(replayed.report["submit"]["p50_ms"].as_f64().unwrap() > 2.0 * 40.0);
     let faults = replayed.report["faults"].as_array().unwrap().iter();
     let actions: Vec<_> = (faults.filter(|fault| fault["scheduled_us"] != 0))
@@ -95,39 +98,12 @@ fn reference_phones_read_a_direct_backlog_over_their_link() {
 }
 
 #[test]
-fn acknowledged_sends_are_saved_while_mixes_are_killed_and_paused() {
-    let lab = Lab::create();
-    let mut events: Vec<_> = (0..160).map(|index| create_send(index * 50, index)).collect();
-    for (at_ms, action, mix) in [
-        (1500, "kill", "entry"),
-        (2000, "pause", "exit"),
-        (4300, "kill", "entry"),
-        (5500, "kill", "exit"),
-    ] {
-        events.push(json!({"at_ms": at_ms, "op": "mix_fault", "action": action, "mix": mix, "for_ms": 1500}));
-    }
-    lab.write_trace("mixes", json!({"nodes": 4, "users": 2_000_000}), events);
-    let replayed = lab.replay("mixes", "");
-
-    expect_holds(&replayed, &["P1", "P5", "P6"]);
-    expect_no_failure(&replayed, &[("send", 160)]);
-    let pids = replayed.entries.iter().filter_map(|entry| match entry {
-        Entry::Sample(sample) if sample.process == ProcessKind::Mix => Some(sample.pid),
-        _ => None,
-    });
-    assert!(std::collections::BTreeSet::from_iter(pids).len() >= 4 + 2);
-}
-
-#[test]
-fn slots_of_5_s_cross_the_end_of_a_period_without_a_server_and_a_mix() {
+fn slots_of_5_s_cross_the_end_of_a_period_without_a_server() {
     let lab = Lab::create();
     let mut events: Vec<_> =
         (0..70).map(|index| create_send(2000 + index * 500, index % 4)).collect();
     events.extend((0..10).map(|index| create_fetch(index * 5000, index % 4, 100)));
-    events.extend([
-        create_fault(6000, "kill", json!("leader")),
-        json!({"at_ms": 0, "op": "mix_fault", "action": "kill", "mix": "exit", "for_ms": 45_000}),
-    ]);
+    events.push(create_fault(6000, "kill", json!("leader")));
     lab.write_trace("periods", json!({"nodes": 4, "users": 4, "slot_s": 5}), events);
     let replayed = lab.replay("periods", "--period-s 20");
 

@@ -8,7 +8,10 @@ use parking_lot::Mutex;
 use qcf_client::Core;
 use qcf_protocol::{Digest, LogId, Record, Slot};
 
-use crate::send::{CoverPool, SealedSend, get_offer};
+use crate::{
+    cover_pool::CoverPool,
+    separate_mixes::send::{SealedSend, get_offer},
+};
 
 pub struct Flood {
     pub mailboxes: HashSet<u32>,
@@ -24,7 +27,9 @@ impl Flood {
     /// Returns one record for each suspect's mailbox.
     pub fn create_records(&self, slot: &Slot) -> Vec<(LogId, Record)> {
         let records = Vec::from_iter(
-            self.mailboxes.iter().map(|&mailbox| self.cover.create_record(slot, mailbox)),
+            self.mailboxes
+                .iter()
+                .map(|&mailbox| self.cover.create_record(slot.period, slot.expiry_s, mailbox)),
         );
         self.leaves.lock().extend(records.iter().map(|(_, record)| record.hash_leaf()));
         records

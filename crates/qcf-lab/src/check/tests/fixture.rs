@@ -56,7 +56,10 @@ impl History {
     }
 
     pub fn new() -> Self {
-        let network = TestNetwork::with_mixes(SERVER_COUNT, 1, MIX_COUNT, 7);
+        Self::with_network(TestNetwork::with_mixes(SERVER_COUNT, 1, MIX_COUNT, 7))
+    }
+
+    pub fn with_network(network: TestNetwork) -> Self {
         let run = Run {
             version: HISTORY_VERSION,
             trace: Header { nodes: SERVER_COUNT, users: 1, ..Header::default() },
@@ -286,7 +289,7 @@ impl History {
         Call { address, scheduled_us: start_us, start_us, end_us, ..Call::default() }
     }
 
-    fn create_record(&mut self) -> Record {
+    pub fn create_record(&mut self) -> Record {
         Record::create_cover(&Ephemeral::generate(&mut self.rng).get_point(), 0, &mut self.rng)
     }
 
@@ -301,7 +304,8 @@ impl History {
         self.get_records().push(record);
         let (checkpoint, head, _) = self.create_head(&Nonce([0; 32]));
         let path = self.network.create_page(log, position + 1, position..position + 1).proof;
-        ReceiptEvidence { checkpoint, log, position, head: Encoded(head), path: Encoded(path) }
+        let inclusion = InclusionEvidence::Log { head: Encoded(head), path: Encoded(path) };
+        ReceiptEvidence { checkpoint, log, position, inclusion }
     }
 }
 

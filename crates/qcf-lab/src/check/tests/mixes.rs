@@ -1,11 +1,13 @@
-//! What a stopped mix, a long slot and an expiry excuse, and what they do not.
+//! What a stopped mix, a long slot and an expiry excuse in a history of version 3, and what they do not.
 
-use qcf_protocol::envelope::Role::{self, Entry, Exit};
-
-use super::{expect_no_violation, expect_violation, fixture::History, stalls::add_slow_sends};
+use super::{fixture::History, stalls::add_slow_sends};
 use crate::{
     check::verdict::Promise,
-    history::{MixFaultSpan, Resolution, SendEntry, SendOutcome, UploadEvidence},
+    history::{
+        MixFaultSpan,
+        MixRole::{self, Entry, Exit},
+        Resolution, SendEntry, SendOutcome, UploadEvidence,
+    },
     trace::Action,
 };
 
@@ -14,7 +16,23 @@ const FAULTY_SLOT: u64 = 0;
 /// Its route has the other two mixes.
 const HEALTHY_SLOT: u64 = 2;
 
-fn stop_mix(history: &mut History, role: Role, end_ms: u64) {
+#[track_caller]
+pub fn expect_violation(promise: Promise, cause: &str, edit: impl FnOnce(&mut History)) {
+    super::expect_violation(promise, cause, |history| {
+        history.run.version = 3;
+        edit(history)
+    });
+}
+
+#[track_caller]
+pub fn expect_no_violation(edit: impl FnOnce(&mut History)) {
+    super::expect_no_violation(|history| {
+        history.run.version = 3;
+        edit(history)
+    });
+}
+
+fn stop_mix(history: &mut History, role: MixRole, end_ms: u64) {
     history.run.mix_faults_ms.push(MixFaultSpan { start: 9000, end: end_ms, mix: Some(role) });
 }
 
@@ -33,7 +51,7 @@ fn add_slow_slot(history: &mut History, slot: u64, duration_ms: u64) {
 
 #[test]
 fn refusal_violates_p5_unless_two_mixes_are_stopped() {
-    let refuse_without = |roles: &'static [Role]| {
+    let refuse_without = |roles: &'static [MixRole]| {
         move |history: &mut History| {
             roles.iter().for_each(|role| stop_mix(history, *role, 100_000));
             history.add_unsaved_send(SendOutcome::Refused);

@@ -1,5 +1,6 @@
 //! Feeds the checker valid histories, and histories with each kind of violation.
 
+mod deliveries;
 mod fixture;
 mod growth;
 mod mixes;
@@ -67,6 +68,7 @@ fn valid_history_gets_one_verdict_for_each_promise() {
         Holds,
         Holds,
         Holds,
+        NotExercised,
         NotExercised,
     ];
     assert_eq!((statuses, verdicts.violations), (expected, 0), "{verdicts}");
@@ -231,6 +233,7 @@ fn refused_record_in_a_log_or_unresolved_send_violates_p5() {
 fn acknowledged_envelope_must_get_its_receipt_despite_a_fault_of_its_mix() {
     let lose_send = |is_acknowledged: bool, fault_end_ms: u64| {
         move |history: &mut History| {
+            history.run.version = 3;
             let fault = MixFaultSpan { start: 0, end: fault_end_ms, mix: None };
             history.run.mix_faults_ms.extend((fault_end_ms > 0).then_some(fault));
             history.add_unsaved_send(SendOutcome::Unknown);

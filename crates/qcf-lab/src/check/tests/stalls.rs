@@ -3,6 +3,7 @@
 use super::{
     expect_no_violation, expect_violation,
     fixture::{History, get_status},
+    mixes,
 };
 use crate::{
     check::verdict::{Promise, Status},
@@ -69,7 +70,7 @@ fn receipts_that_all_come_before_they_are_due_exercise_p6() {
 }
 
 #[test]
-fn both_steps_of_a_send_can_stall_and_the_wait_for_its_slot_is_no_stall() {
+fn acceptances_can_stall_and_so_can_the_receipts_of_separate_mixes() {
     let upload_until = |upload_ms: i64, slot_end_ms: i64| {
         move |history: &mut History| {
             history.add_fault(0, Action::Kill, &[3], false);
@@ -82,9 +83,13 @@ fn both_steps_of_a_send_can_stall_and_the_wait_for_its_slot_is_no_stall() {
             }
         }
     };
-    expect_no_violation(upload_until(500, 5000));
     expect_violation(Promise::P6, "uploads stalled for 4000", upload_until(4000, 5000));
-    expect_violation(Promise::P6, "sends stalled for 40", upload_until(500, 2000));
+    let mut history = History::create_valid();
+    upload_until(500, 2000)(&mut history);
+    assert_eq!(get_status(&history.check(), Promise::P6), Status::Holds);
+    mixes::expect_no_violation(upload_until(500, 5000));
+    mixes::expect_violation(Promise::P6, "uploads stalled for 4000", upload_until(4000, 5000));
+    mixes::expect_violation(Promise::P6, "sends stalled for 40", upload_until(500, 2000));
 }
 
 #[test]

@@ -40,8 +40,6 @@ pub enum Topic {
     Evict,
     /// This server is active again after `Evict`.
     Evicted(usize),
-    /// The indexes of the entry and the exit of the slot that holds time 0.
-    Route,
     /// Time 0 in Unix milliseconds.
     Start,
     /// The server that "leader" means in the fault with this index.
@@ -54,7 +52,6 @@ pub enum Topic {
     Resolved(usize),
     ShardHistory(usize),
     RelayHistory(usize),
-    MixHistory(usize),
     /// A height that covers every operation.
     FinalHeight,
     ServerLogs(usize),

@@ -46,12 +46,13 @@ use super::{
     sampler::read_usage,
 };
 use crate::{
+    cover_pool::CoverPool,
     history::{Call, Entry, HistoryWriter, InvalidAnswer, SendEntry, ShardEntry},
-    send::{CoverPool, SealedSend},
+    send::{PendingSend, Sender},
 };
 
 /// How long after the faults have ended the shard tries to resolve unknown outcomes.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(60);
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(240);
 const RESOLUTION_CONCURRENCY: usize = 512;
 /// Under overload a fetch dials a second relay.
 const DESCRIPTORS_PER_FETCH: usize = 2;
@@ -60,6 +61,7 @@ const DESCRIPTORS_PER_FETCH: usize = 2;
 struct Shard {
     index: usize,
     core: Core,
+    sender: Sender,
     fetch_core: Core,
     /// A fetch beyond the limit of open files waits, which counts in its latency and start delay.
     fetch_permits: Semaphore,
@@ -71,9 +73,10 @@ struct Shard {
     /// Present for a `ramp` trace and a compressed slot, whose sends are cover so that encryption
     /// does not limit the rate.
     cover: Option<Arc<CoverPool>>,
-    has_compressed_slot: bool,
+    /// From the end of its slot until a send counts as unknown.
+    delivery_timeout: Duration,
     /// Written once they are resolved.
-    unknown_sends: Mutex<Vec<(SendEntry, SealedSend)>>,
+    unknown_sends: Mutex<Vec<(SendEntry, PendingSend)>>,
 }
 
 /// The keys of a phone, once its latest registration has ended.
@@ -141,18 +144,20 @@ async fn run_job(
     let create_governor =
         |ramp| RampGovernor::new(ramp, sends.map(|task| task.at_us), workload.share);
     let spare_descriptor_count = get_spare_descriptor_count(2 * reference_phones.len())?;
+    let core = host.create_phone_core(&current_network);
     let shard = Arc::new(Shard {
         index,
         ramp: header.ramp.map(create_governor),
         cover: (header.ramp.is_some() || header.compressed_slot).then_some(cover),
-        core: host.create_phone_core(&current_network),
+        sender: Sender::new(core.clone()),
+        core,
         fetch_core: host.create_fetch_core(&current_network),
         fetch_permits: Semaphore::new(spare_descriptor_count.div_ceil(DESCRIPTORS_PER_FETCH)),
         clock: Clock::new(exchange.wait_for(Topic::Start).await?),
         exchange: exchange.clone(),
         writer,
         positions,
-        has_compressed_slot: header.compressed_slot,
+        delivery_timeout: host.get_delivery_timeout(header),
         unknown_sends: Mutex::default(),
     });
     shard.warm_up().await;

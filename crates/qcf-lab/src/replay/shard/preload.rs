@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
+use futures::future::try_join_all;
 use qcf::runtime::get_unix_time_ms;
 use qcf_client::{
     Credential,
-    core::{Core, FetchPlan},
+    blocking::run_blocking,
+    core::{Core, FetchPlan, Outcome},
 };
-use qcf_protocol::{Address, LogId, Network, constants::MAX_GROUP_RECORD_COUNT};
+use qcf_protocol::{Address, LogId, Network, Receipt, Submission, mixing::MixingSlot};
 use tokio::task::JoinSet;
 
 use super::{
@@ -17,16 +19,18 @@ use super::{
     workload::{BacklogRecord, Task},
 };
 use crate::{
+    cover_pool::CoverPool,
     history::{
         Call, Encoded, Entry, HistoryWriter, RegisterEntry, SendEntry, SendOutcome,
         SubmissionEvidence, digest_note,
     },
-    record_writer::RecordWriter,
     replay::{Host, exchange::Exchange},
-    send::CoverPool,
+    send::FREE_WORK,
 };
 
-/// The groups in flight from all shards: three full blocks.
+/// The records that share one fresh checkpoint.
+const GROUP_RECORD_COUNT: usize = 32;
+/// The groups in flight from all shards.
 const TOTAL_GROUP_WINDOW: usize = 128;
 /// The groups in flight for each core of a shard, which limits a small machine that also runs the
 /// servers.
@@ -49,7 +53,6 @@ struct Shared {
     core: Core,
     writer: Arc<HistoryWriter>,
     cover: Arc<CoverPool>,
-    records: RecordWriter,
 }
 
 impl<'a> Preloader<'a> {
@@ -65,9 +68,7 @@ impl<'a> Preloader<'a> {
         let core_count = std::thread::available_parallelism()?.get();
         let group_window = (TOTAL_GROUP_WINDOW / host.plan.hosts.shards.len())
             .clamp(1, GROUP_WINDOW_PER_CORE * core_count);
-        let records = RecordWriter::new(&host.cluster, &core)?;
-        let shared =
-            Arc::new(Shared { shard, core, writer: writer.clone(), cover: cover.clone(), records });
+        let shared = Arc::new(Shared { shard, core, writer: writer.clone(), cover: cover.clone() });
         Ok(Self { shared, exchange, group_window, core_count })
     }
 
@@ -94,10 +95,9 @@ impl<'a> Preloader<'a> {
     pub async fn save_backlog(&self, backlog: &[BacklogRecord]) -> Result<()> {
         let save = |group: &[BacklogRecord]| {
             let (shared, group) = (self.shared.clone(), group.to_vec());
-            async move { shared.save_group(&group).await }
+            async move { shared.save_group(group).await }
         };
-        let saves =
-            run_in_window(backlog.chunks(MAX_GROUP_RECORD_COUNT).map(save), self.group_window);
+        let saves = run_in_window(backlog.chunks(GROUP_RECORD_COUNT).map(save), self.group_window);
         saves.await.map(drop).context("cannot preload the backlog")
     }
 
@@ -126,26 +126,25 @@ impl Shared {
         Ok(credential)
     }
 
-    /// Only really encrypted records get a line in the history.
-    async fn save_group(&self, group: &[BacklogRecord]) -> Result<()> {
-        let notes = &Vec::from_iter(
-            group
-                .iter()
-                .map(|record| Some((record.recipient.as_ref()?, draw_note(BACKLOG_NOTE_SIZE)))),
-        );
-        let network = self.core.get_network();
-        let create_records = |slot| {
-            let records = group.iter().zip(notes).map(|(record, note)| match note {
+    /// Submits the records with their work, as notices are, since mixing would add cover and take
+    /// hours. Only really encrypted records get a line in the history.
+    async fn save_group(self: Arc<Self>, group: Vec<BacklogRecord>) -> Result<()> {
+        let slot = retry(|| self.get_work_slot()).await?;
+        let (network, cover) = (self.core.get_network(), self.cover.clone());
+        let create_record = move |BacklogRecord { mailbox, recipient, .. }| {
+            let note = recipient.map(|recipient| (recipient, draw_note(BACKLOG_NOTE_SIZE)));
+            let (log, record) = match &note {
                 Some((recipient, note)) => encrypt_note(&network, &slot, recipient, note),
-                None => self.cover.create_record(&slot, record.mailbox),
-            });
-            Ok(records.collect())
+                None => cover.create_record(slot.period, slot.expiry_s, mailbox),
+            };
+            (Submission { log, record, work: Some(FREE_WORK) }, note)
         };
-        let receipts = self.records.save_group(create_records).await?;
-        for (receipt, note) in receipts.iter().zip(notes) {
+        let records: Vec<_> = run_blocking(|| group.into_iter().map(create_record).collect()).await;
+        let submits =
+            records.iter().map(|(submission, _)| retry(|| self.submit_record(submission)));
+        for (receipt, (_, note)) in try_join_all(submits).await?.iter().zip(&records) {
             let Some((recipient, note)) = note else { continue };
-            let proof =
-                &receipt.get_proof().to_log_proof().expect("a group has proofs of its logs");
+            let proof = receipt.get_proof();
             self.writer.write_entry(&Entry::Send(SendEntry {
                 call: self.describe_call(recipient),
                 submission: Some(SubmissionEvidence {
@@ -161,6 +160,22 @@ impl Shared {
             }));
         }
         Ok(())
+    }
+
+    /// Returns the current slot, with the period and the expiry of a record with work.
+    async fn get_work_slot(&self) -> Result<MixingSlot> {
+        let fresh = self.core.start_operation().get_fresh_checkpoint().await?;
+        let (network, time_ms) = (fresh.get_network(), fresh.get_time_ms());
+        let terms = network.get_work_terms_at(time_ms).context("the network has no slots")?;
+        let slot = network.get_mixing_slot(network.get_open_slots(time_ms).start)?;
+        Ok(MixingSlot { period: terms.period, expiry_s: terms.expiry_s, ..slot })
+    }
+
+    async fn submit_record(&self, submission: &Submission) -> Result<Box<Receipt>> {
+        match self.core.start_operation().submit(submission).await {
+            Outcome::Saved(receipt) => Ok(receipt),
+            outcome => bail!("a record of the backlog has the outcome {outcome:?}"),
+        }
     }
 
     async fn read_heads(&self, address: &Address) -> Result<Vec<(LogId, u64)>> {

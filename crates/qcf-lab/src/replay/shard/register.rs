@@ -57,7 +57,7 @@ pub(super) async fn register_address(
         rejected_servers: registered.rejected_servers,
         keys: Encoded(keys.collect()),
         notice: Encoded(registered.notice_receipt.record),
-        notice_receipt: writer.write_receipt(&registered.notice_receipt),
+        notice_receipt: writer.write_receipt(&registered.notice_receipt.into()),
     };
     Ok((registered.credential, evidence))
 }

@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use qcf_client::{Note, RecordBuilder, blocking::run_blocking, core::Operation};
-use qcf_protocol::{Address, LogId, Network, Receipt, Record, Slot};
+use qcf_protocol::{Address, LogId, Network, Record, mixing::MixingSlot};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Shard, workload::Task};
 use crate::{
     history::{
-        Encoded, Entry, ReceiptEvidence, Resolution, SendEntry, SendOutcome, SubmissionEvidence,
-        UploadEvidence, digest_note,
+        Encoded, Entry, Resolution, SendEntry, SendOutcome, SubmissionEvidence, UploadEvidence,
+        digest_note,
     },
-    send::{SealedSend, reserve_slot},
+    send::{Delivery, PendingSend, plan_send},
 };
 
 impl Shard {
@@ -34,39 +34,38 @@ impl Shard {
                 return self.writer.write_entry(&Entry::Send(entry));
             }
         };
-        let collect = send.collect_receipt(&self.core, || entry.call.request_count += 1);
-        let receipt = timeout_at(send.get_deadline(&self.core), collect).await;
-        entry.call.end_us = self.clock.get_time_us();
-        match receipt.context("the slot was not answered in time").flatten() {
-            Ok(receipt) => {
-                (entry.outcome, entry.receipt) =
-                    (SendOutcome::Saved, Some(self.record_receipt(&receipt)));
-                if let Some((governor, submission)) =
-                    self.ramp.as_ref().zip(entry.submission.as_ref())
-                {
-                    governor.record_receipt(task.at_us, submission.start_us, entry.call.end_us);
-                }
-                self.writer.write_entry(&Entry::Send(entry));
+        let result =
+            self.wait_for_outcome(&send, send.get_slot_end() + self.delivery_timeout).await;
+        let result = result.inspect_err(|error| entry.call.error = Some(error.to_string()));
+        let Resolution { end_us, outcome, receipt } =
+            result.unwrap_or_else(|_| self.create_unknown_resolution());
+        (entry.outcome, entry.receipt) = (outcome, receipt);
+        // Another sender of the batch may have got the manifest before this one got her acceptance.
+        entry.call.end_us = end_us.max(entry.call.end_us);
+        let submission = entry.submission.as_mut().expect("the envelope has left");
+        // A full batch can finish before its slot ends.
+        submission.start_us = submission.start_us.min(entry.call.end_us);
+        match (outcome, &self.ramp) {
+            (SendOutcome::Unknown, _) => return self.unknown_sends.lock().push((entry, send)),
+            (SendOutcome::Saved, Some(governor)) => {
+                governor.record_receipt(task.at_us, submission.start_us, entry.call.end_us)
             }
-            Err(error) => {
-                (entry.outcome, entry.call.error) = (SendOutcome::Unknown, Some(error.to_string()));
-                self.unknown_sends.lock().push((entry, send));
+            (SendOutcome::Saved, None) => {}
+            (SendOutcome::Refused, _) => {
+                entry.call.error = Some("the manifests of the slot lack the record".into())
             }
         }
+        self.writer.write_entry(&Entry::Send(entry));
     }
 
-    /// Asks until the slot is answered or `deadline` passes, and writes the entry.
+    /// Asks until the batch is finished or `deadline` passes, and writes the entry.
     pub(super) async fn resolve_send(
         &self,
-        (mut entry, send): (SendEntry, SealedSend),
+        (mut entry, send): (SendEntry, PendingSend),
         deadline: Instant,
     ) {
-        let (outcome, receipt) =
-            match timeout_at(deadline, send.collect_receipt(&self.core, || {})).await {
-                Ok(Ok(receipt)) => (SendOutcome::Saved, Some(self.record_receipt(&receipt))),
-                _ => (SendOutcome::Unknown, None),
-            };
-        entry.resolution = Some(Resolution { end_us: self.clock.get_time_us(), outcome, receipt });
+        let result = self.wait_for_outcome(&send, deadline).await;
+        entry.resolution = Some(result.unwrap_or_else(|_| self.create_unknown_resolution()));
         self.writer.write_entry(&Entry::Send(entry));
     }
 
@@ -77,11 +76,11 @@ impl Shard {
         task: &Task,
         body_size: usize,
         entry: &mut SendEntry,
-    ) -> Result<SealedSend> {
-        let reserved = reserve_slot(operation).await?;
-        let slot = *reserved.offer.get_slot();
+    ) -> Result<PendingSend> {
+        let plan = plan_send(operation).await?;
+        let slot = plan.list_slots()[0];
         let (record, note_digest) = match &self.cover {
-            Some(cover) => (cover.create_record(&slot, task.mailbox), None),
+            Some(cover) => (cover.create_record(slot.period, slot.expiry_s, task.mailbox), None),
             None => {
                 let (network, recipient, note) =
                     (self.core.get_network(), task.address.clone(), draw_note(body_size));
@@ -90,18 +89,9 @@ impl Shard {
                 (run_blocking(encrypt).await, Some(note_digest))
             }
         };
-        let mut send = reserved.seal_record(record);
-        if self.has_compressed_slot {
-            send.use_default_schedule();
-        }
-        let result = send.upload(operation).await;
-        let end_us = self.clock.get_time_us();
-        let is_acknowledged = match result {
-            Err(error) if !error.was_sent => {
-                return Err(error).context("the envelope was not sent");
-            }
-            result => result.is_ok(),
-        };
+        let mut send = PendingSend::seal(plan, record);
+        self.sender.submit_envelope(operation, &mut send).await?;
+        let (end_us, is_acknowledged) = (self.clock.get_time_us(), send.is_accepted());
         entry.submission = Some(SubmissionEvidence {
             start_us: end_us.max(self.clock.convert_unix_ms(slot.end_ms)),
             log: record.0,
@@ -112,10 +102,28 @@ impl Shard {
         Ok(send)
     }
 
-    fn record_receipt(&self, receipt: &Receipt) -> ReceiptEvidence {
-        let proof = &receipt.get_proof().to_log_proof().expect("a mix gives the proof of a log");
-        self.positions.observe_length(proof.log, self.clock.get_time_us(), proof.head.head.length);
-        self.writer.write_receipt(proof)
+    async fn wait_for_outcome(&self, send: &PendingSend, deadline: Instant) -> Result<Resolution> {
+        let delivery = timeout_at(deadline, self.sender.wait_for_delivery(send)).await;
+        let Delivery::Saved(proof, time) =
+            delivery.context("the batch did not finish in time")??
+        else {
+            return Ok(Resolution {
+                outcome: SendOutcome::Refused,
+                ..self.create_unknown_resolution()
+            });
+        };
+        let end_us = self.clock.convert_instant(time.into_std());
+        self.positions.observe_length(proof.log, end_us, proof.position + 1);
+        let receipt = Some(self.writer.write_receipt(&proof));
+        Ok(Resolution { end_us, outcome: SendOutcome::Saved, receipt })
+    }
+
+    fn create_unknown_resolution(&self) -> Resolution {
+        Resolution {
+            end_us: self.clock.get_time_us(),
+            outcome: SendOutcome::Unknown,
+            receipt: None,
+        }
     }
 }
 
@@ -126,10 +134,11 @@ pub(super) fn draw_note(body_size: usize) -> Note {
 
 pub(super) fn encrypt_note(
     network: &Network,
-    slot: &Slot,
+    slot: &MixingSlot,
     recipient: &Address,
     note: &Note,
 ) -> (LogId, Record) {
-    let (submission, _) = RecordBuilder::new(network, slot).create_request(recipient, note);
+    let (submission, _) =
+        RecordBuilder::for_mixing_slot(network, slot).create_request(recipient, note);
     (submission.log, submission.record)
 }

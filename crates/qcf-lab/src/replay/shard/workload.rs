@@ -105,7 +105,7 @@ impl Workload {
                         },
                     )
                 }
-                Operation::Fault(_) | Operation::MixFault(_) => continue,
+                Operation::Fault(_) | Operation::MixFault {} => continue,
             };
             let address = Address::parse(text)?;
             let (mailbox, rank) = placement.locate_address(&address);

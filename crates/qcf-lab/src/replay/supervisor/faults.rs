@@ -13,6 +13,7 @@ pub struct ServerFaults {
     /// Servers reach each other only within a group. 0 is the group of those not isolated.
     pub group: usize,
     pub mode: Option<Mode>,
+    pub mixing_mode: Option<Mode>,
     was_faulty: bool,
 }
 
@@ -24,7 +25,11 @@ pub struct ClusterFaults {
 
 impl ServerFaults {
     fn is_healthy(&self) -> bool {
-        !self.is_stopped && !self.is_paused && self.group == 0 && self.mode.is_none()
+        !self.is_stopped && !self.is_paused && self.group == 0 && !self.is_byzantine()
+    }
+
+    pub fn is_byzantine(&self) -> bool {
+        self.mode.or(self.mixing_mode).is_some()
     }
 }
 
@@ -59,6 +64,11 @@ impl ClusterFaults {
                 Action::Resume => server.is_paused = false,
                 Action::Isolate => server.group = self.isolation_count,
                 Action::Heal => server.group = 0,
+                Action::Byzantine
+                    if fault.mode.is_some_and(|mode| Mode::OF_MIXING.contains(&mode)) =>
+                {
+                    server.mixing_mode = fault.mode
+                }
                 Action::Byzantine => server.mode = fault.mode,
                 Action::Wipe | Action::Rollback => {}
             }
@@ -73,7 +83,7 @@ impl ClusterFaults {
     }
 
     pub fn list_byzantine(&self) -> BTreeSet<usize> {
-        (0..self.servers.len()).filter(|index| self.servers[*index].mode.is_some()).collect()
+        (0..self.servers.len()).filter(|index| self.servers[*index].is_byzantine()).collect()
     }
 
     /// Returns the server whose view of the leader counts: the one least likely to lag.

@@ -22,7 +22,6 @@ use super::{
 };
 use crate::{
     history::{Encoded, Entry, HistoryWriter, ProcessKind, ServerEntry, SignedVote, VotesEntry},
-    regions::Regions,
     serve::control::{
         ControlFiles, DumpRequest, DumpResult, Settings, read_json, read_json_lines, write_json,
     },
@@ -58,7 +57,9 @@ pub(super) async fn run_supervisor(
     let files = ControlFiles::new(process.get_directory());
     let status_client = StatusClient::new(config.admin_listen)?;
     let supervisor = Supervisor { host, index, process, config, files, status_client };
-    supervisor.write_settings(&Regions::default(), Settings::default())?;
+    let holds = supervisor.host.jobs.first().map(|job| job.trace.header.holds.clone());
+    let header = Header { holds: holds.unwrap_or_default(), ..Header::default() };
+    supervisor.write_settings(&header, None, Settings::default())?;
     supervisor.request_initial_logs()?;
     supervisor.start_server().await?;
     supervisor.watch_process(supervisor.publish_network(&exchange)).await?;
@@ -91,7 +92,7 @@ impl Supervisor {
     }
 
     async fn run_job(&self, job: &Job, exchange: &Exchange) -> Result<()> {
-        self.write_settings(&job.trace.header.regions, Settings::default())?;
+        self.write_settings(&job.trace.header, None, Settings::default())?;
         write_json(&self.files.lie_counts, &serde_json::json!({}))?;
         // A dump that timed out left its request.
         let _ = std::fs::remove_file(&self.files.dump_request);
@@ -100,6 +101,11 @@ impl Supervisor {
         }
         self.start_server().await?;
         let clock = self.wait_for_start(job, exchange).await?;
+        self.write_settings(
+            &job.trace.header,
+            Some(clock.get_start_unix_ms()),
+            Settings::default(),
+        )?;
         let path = self.host.get_part_path(Topic::ServerHistory(self.index));
         let writer = HistoryWriter::create(&path)?;
         let mut schedule = Schedule::new(self, &job.trace, exchange, clock, &writer);
@@ -232,7 +238,15 @@ impl Supervisor {
         self.host.start_process(&self.process, &["serve"]).await
     }
 
-    fn write_settings(&self, regions: &Regions, settings: Settings) -> Result<()> {
+    /// `start_unix_ms` is time 0 of the holds, once it is known. With 0, all of them have ended.
+    fn write_settings(
+        &self,
+        header: &Header,
+        start_unix_ms: Option<u64>,
+        settings: Settings,
+    ) -> Result<()> {
+        let Header { regions, holds, .. } = header;
+        let holds = holds.iter().map(|hold| hold.to_unix_time(start_unix_ms)).collect();
         let added_ms = self.host.options.delays.added_round_trip_ms;
         let get_delay_us =
             |round_trip_ms: Option<u64>| round_trip_ms.unwrap_or(added_ms) * 1000 / 2;
@@ -240,6 +254,9 @@ impl Supervisor {
         let peer_delays_us = (0..self.host.plan.hosts.servers.len())
             .map(|peer| get_delay_us(regions.get_round_trip_ms(self.index, peer)))
             .collect();
-        write_json(&self.files.settings, &Settings { link_delay_us, peer_delays_us, ..settings })
+        write_json(
+            &self.files.settings,
+            &Settings { link_delay_us, peer_delays_us, holds, ..settings },
+        )
     }
 }

@@ -10,7 +10,6 @@ use super::{
 };
 use crate::{
     history::{CrashEntry, Entry, FaultEntry, HistoryWriter},
-    regions::Regions,
     replay::{
         clock::{Clock, convert_ms_to_us},
         exchange::{Exchange, Topic},
@@ -18,7 +17,7 @@ use crate::{
         run_blocking, wait_for_exit,
     },
     serve::control::Settings,
-    trace::{Action, Fault, Target, Trace},
+    trace::{Action, Fault, Header, Target, Trace},
 };
 
 const ROLLBACK_AGE_MS: u64 = 30_000;
@@ -33,7 +32,7 @@ pub struct Schedule<'a> {
     exchange: &'a Exchange,
     clock: Clock,
     writer: &'a HistoryWriter,
-    regions: &'a Regions,
+    header: &'a Header,
     faults: Vec<(u64, Fault)>,
     cluster: ClusterFaults,
     /// The index of the fault that stopped this server.
@@ -62,7 +61,7 @@ impl<'a> Schedule<'a> {
             exchange,
             clock,
             writer,
-            regions: &trace.header.regions,
+            header: &trace.header,
             faults,
             cluster,
             last_kill: None,
@@ -95,14 +94,14 @@ impl<'a> Schedule<'a> {
 
     /// Undoes every fault, and returns whether the server never lied.
     pub async fn restore(self) -> Result<bool> {
-        self.supervisor.write_settings(self.regions, Settings::default())?;
+        self.supervisor.write_settings(self.header, Some(0), Settings::default())?;
         self.supervisor.process.resume()?;
         self.supervisor.start_server().await?;
         for index in list_kills_before_rollback(&self.faults, self.supervisor.index) {
             let snapshot = self.get_snapshot_path(index);
             run_blocking(move || remove_directory(&snapshot)).await?;
         }
-        Ok(self.get_own_faults().mode.is_none())
+        Ok(!self.get_own_faults().is_byzantine())
     }
 
     async fn apply_fault(&mut self, fault_index: usize, scheduled_us: i64) -> Result<()> {
@@ -114,14 +113,15 @@ impl<'a> Schedule<'a> {
         let before = self.get_own_faults().clone();
         self.cluster.apply_fault(&fault, &targets);
         if matches!(fault.action, Action::Isolate | Action::Heal | Action::Byzantine) {
-            let (mode, unreachable) =
-                (self.get_own_faults().mode, self.cluster.list_unreachable(index));
+            let ServerFaults { mode, mixing_mode, .. } = *self.get_own_faults();
             self.supervisor.write_settings(
-                self.regions,
+                self.header,
+                Some(self.clock.get_start_unix_ms()),
                 Settings {
                     mode,
+                    mixing_mode,
                     byzantine_servers: self.cluster.list_byzantine(),
-                    unreachable,
+                    unreachable: self.cluster.list_unreachable(index),
                     ..Settings::default()
                 },
             )?;

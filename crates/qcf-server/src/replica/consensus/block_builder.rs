@@ -163,6 +163,7 @@ impl BlockBuilder {
                     let find_position =
                         |key: &_, expiry_s| chain.find_position(parent, key, expiry_s);
                     let is_added = TransactionKind::from_transaction(transaction) == kind
+                        && self.hooks.admits_transaction(&epoch.network, transaction)
                         && executor
                             .add_transaction(transaction, candidate.get_key(), find_position)
                             .is_ok();
