@@ -5,12 +5,12 @@ import sys
 from pathlib import Path
 
 from .network import Network
-from .receipt import (
+from .receipt import verify_receipt
+from .record import (
     compute_record_id,
     decrypt_record,
     encode_identity,
     encode_log,
-    verify_receipt,
 )
 from .report import print_report
 

@@ -168,6 +168,7 @@ class Checkpoint:
     epoch: int
     time_ms: int
     config_digest: bytes
+    control_digest: bytes
     period_roots: list[bytes]
     signers: list[int]
     vote: bytes  # What the signers signed, after the label and the network id.
@@ -185,8 +186,8 @@ class Checkpoint:
         bitmap, signature = reader.read_integer(16), reader.read_bytes(48)
         signers = [index for index in range(128) if bitmap >> index & 1]
         vote = encode_integer(epoch, 8) + view + FINALIZE_VOTE + parent_view + digest
-        config_digest = digests["config_digest"]
-        return cls(epoch, time_ms, config_digest, roots, signers, vote, signature)
+        config, control = digests["config_digest"], digests["control_digest"]
+        return cls(epoch, time_ms, config, control, roots, signers, vote, signature)
 
 
 class Network:
@@ -289,7 +290,9 @@ class Network:
             for _, config in sorted(self.configs.items())
             for terms in config.slot_terms
         ]
-        return [terms for terms in known if terms.first_slot <= slot][-1]
+        started = [terms for terms in known if terms.first_slot <= slot]
+        require(bool(started), f"no configuration has slot {slot}")
+        return started[-1]
 
     def get_slot_expiry_s(self, end_ms: int) -> int:
         period_end_ms = self.start_ms + (self.get_period(end_ms) + 1) * self.period_ms

@@ -20,13 +20,13 @@ from .encoding import (
     hash_labeled,
 )
 from .network import Checkpoint, Network, encode_checkpoint
-from .receipt import (
+from .receipt import Receipt, verify_receipt
+from .record import (
     compute_record_id,
     decrypt_record,
     derive_key,
     encode_identity,
     encode_log,
-    verify_receipt,
 )
 
 DIRECTORY = Path(__file__).parent.parent / "vectors"
@@ -39,6 +39,17 @@ def load_cases(name: str) -> list[Any]:
     cases: list[Any] = json.loads((DIRECTORY / f"{name}.json").read_text("utf-8"))
     assert cases, f"{name}.json is empty"
     return cases
+
+
+def describe_receipt(receipt: Receipt) -> dict[str, object]:
+    log = encode_log(receipt.period, receipt.mailbox)
+    return {
+        "id": compute_record_id(log, receipt.record).hex(),
+        "period": receipt.period,
+        "mailbox": receipt.mailbox,
+        "position": receipt.position,
+        "signers": receipt.checkpoint.signers,
+    }
 
 
 def is_work_valid(challenge: bytes, difficulty: int, counters: list[int]) -> bool:
@@ -142,15 +153,7 @@ class VectorTest(unittest.TestCase):
 
     def test_receipt(self) -> None:
         receipt = verify_receipt(NETWORK, RECEIPT_FILE)
-        log = encode_log(receipt.period, receipt.mailbox)
-        computed = {
-            "id": compute_record_id(log, receipt.record).hex(),
-            "period": receipt.period,
-            "mailbox": receipt.mailbox,
-            "position": receipt.position,
-            "signers": receipt.checkpoint.signers,
-        }
-        self.assertEqual([computed], load_cases("receipt"))
+        self.assertEqual([describe_receipt(receipt)], load_cases("receipt"))
 
     def test_altered_receipts_are_refused(self) -> None:
         checkpoint = bytes.fromhex(load_cases("checkpoints")[-1]["encoding"])
@@ -205,6 +208,27 @@ class VectorTest(unittest.TestCase):
             altered[offset] ^= 1
             with self.assertRaises(VerificationError):
                 verify_receipt(Network(genesis_text), bytes(altered))
+
+    def test_manifest_receipt(self) -> None:
+        text = (DIRECTORY / "manifest-network.toml").read_text()
+        receipt_file = (DIRECTORY / "manifest-receipt.bin").read_bytes()
+        receipt = verify_receipt(Network(text), receipt_file)
+        self.assertEqual([describe_receipt(receipt)], load_cases("manifest-receipt"))
+        start = receipt_file.index(receipt.record)
+        end = len(receipt_file)
+        # The bytes of the key precede those of r, and the stored envelope precedes both.
+        for message, offset in {
+            "does not list the record": start - 8,
+            "manifest does not list": start + 100,
+            "commit to its mixing state": start + 328 + 2,
+            "envelope is not at position": end - 32 - 352 - 600,
+            "Schnorr proof is invalid|does not decode": end - 32 - 31,
+            "r does not open": end - 32,
+        }.items():
+            altered = bytearray(receipt_file)
+            altered[offset] ^= 1
+            with self.assertRaisesRegex(VerificationError, message):
+                verify_receipt(Network(text), bytes(altered))
 
     def test_work(self) -> None:
         for case in load_cases("work"):

@@ -131,12 +131,16 @@ def audit_envelopes(batch: Table, batch_context: bytes, key_set: KeySet) -> list
             context[:48] == batch_context[:48] and context[80:] == key,
             "an envelope's context does not name the batch's network, key and slot",
         )
-        row = decode(data[: 32 * COLUMN_COUNT], read_row)
-        message = hash_labeled("qcf-v1-mixing-envelope", context, *row)
-        decode(data[32 * COLUMN_COUNT :], SchnorrProof.read).verify(message, row[0])
-        rows.append(row)
+        rows.append(verify_sealed_row(context, data))
     require(len({row[0] for row in rows}) == len(rows), "an envelope is repeated")
     return rows
+
+
+def verify_sealed_row(envelope_context: bytes, data: bytes) -> Row:
+    row = decode(data[: 32 * COLUMN_COUNT], read_row)
+    message = hash_labeled("qcf-v1-mixing-envelope", envelope_context, *row)
+    decode(data[32 * COLUMN_COUNT :], SchnorrProof.read).verify(message, row[0])
+    return row
 
 
 def audit_hops(

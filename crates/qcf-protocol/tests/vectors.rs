@@ -154,7 +154,6 @@ fn merkle_proofs_match() {
 #[test]
 fn checkpoints_and_receipt_match() {
     let (network, file) = (load_network(), load_receipt_file());
-    let receipt = file.clone().verify(&network).unwrap();
     let checkpoints = file.transitions.iter().map(|transition| transition.get_checkpoint());
     let cases = checkpoints.chain([&file.proof.checkpoint]).map(|checkpoint| {
         let (header, certificate) = (&checkpoint.header, &checkpoint.certificate);
@@ -168,14 +167,30 @@ fn checkpoints_and_receipt_match() {
         })
     });
     assert_published("checkpoints.json", cases);
-    let expected = json!({
+    assert_published("receipt.json", [describe_receipt(&network, file)]);
+}
+
+/// The two files are the network file of a local cluster, and the result of `qcf send --receipt`.
+#[test]
+fn manifest_receipt_matches() {
+    let text = fs::read_to_string(get_path("manifest-network.toml")).unwrap();
+    let bytes = fs::read(get_path("manifest-receipt.bin")).unwrap();
+    let file = ReceiptFile::decode(&bytes).unwrap();
+    assert_eq!((bytes[11], file.encode()), (3, bytes.clone()));
+    let expected = describe_receipt(&Network::parse(&text).unwrap(), file);
+    assert_published("manifest-receipt.json", [expected]);
+}
+
+fn describe_receipt(network: &Network, file: ReceiptFile) -> serde_json::Value {
+    let (log, position) = (file.proof.log, file.proof.position);
+    let receipt = file.verify(network).unwrap();
+    json!({
         "id": receipt.compute_record_id(),
-        "period": file.proof.log.period,
-        "mailbox": file.proof.log.mailbox,
-        "position": file.proof.position,
+        "period": log.period,
+        "mailbox": log.mailbox,
+        "position": position,
         "signers": receipt.get_checkpoint().get_signers(),
-    });
-    assert_published("receipt.json", [expected]);
+    })
 }
 
 #[test]

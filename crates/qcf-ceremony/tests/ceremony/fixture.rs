@@ -72,7 +72,7 @@ pub fn assemble_founding(servers: &[Server]) -> Founding {
     Founding {
         max_mailbox_bits: 11,
         schedule: Schedule { start_ms: 0, period_ms: 1_000_000 },
-        parameters: Parameters::new(2),
+        parameters: Parameters { slot_s: 600, ..Parameters::new(2) },
         relays: Vec::new(),
         servers: servers.iter().map(|server| server.descriptor.clone()).collect(),
     }

@@ -74,8 +74,8 @@ fn find_warning(slot_s: u32, cover_per_hour: u32, has_lone_mix: bool) -> Option<
 
 fn get_required_cover_mean() -> f64 {
     compute_cover_mean(
-        SlotSettings::DEFAULT.slot_s,
-        SlotSettings::DEFAULT.cover_per_mailbox_per_hour,
+        SlotSettings::SEPARATE_MIXES.slot_s,
+        SlotSettings::SEPARATE_MIXES.cover_per_mailbox_per_hour,
     )
 }
 

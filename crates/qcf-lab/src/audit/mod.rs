@@ -63,8 +63,11 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
     let seizure = runtime.block_on(seizure::audit_seizure(options.base_port))?;
 
     // Proof of work depends on nothing secret, and would only add noise to the times.
-    let parameters =
-        Parameters { challenge_difficulty: 4, ..Parameters::new(reference::MAILBOX_BITS) };
+    let parameters = Parameters {
+        challenge_difficulty: 4,
+        has_server_mixing: false,
+        ..Parameters::new(reference::MAILBOX_BITS)
+    };
     let cluster = TemporaryCluster::start(parameters, FREE_SETTINGS, "info", options.base_port)?;
     let (questions, has_identical_sizes) =
         runtime.block_on(run_experiments(&cluster, options, &report_progress))?;

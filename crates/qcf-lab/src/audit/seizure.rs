@@ -52,7 +52,8 @@ pub struct Seizure {
 type Secret = (String, Vec<u8>);
 
 pub async fn audit_seizure(base_port: Option<u16>) -> Result<Seizure> {
-    let mut parameters = Parameters { challenge_difficulty: 8, ..Parameters::new(2) };
+    let mut parameters =
+        Parameters { challenge_difficulty: 8, has_server_mixing: false, ..Parameters::new(2) };
     parameters.layouts[0].desks.insert(Address::parse(DESK)?);
     parameters.dkim_domains.insert(Address::parse(SOURCE)?.get_domain().into());
     let cluster =

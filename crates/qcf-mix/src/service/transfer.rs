@@ -289,7 +289,8 @@ mod tests {
 
     #[test]
     fn file_of_answers_is_created_before_any_part_and_no_failed_part_replaces_it() {
-        let settings = SlotSettings { cover_per_mailbox_per_hour: 1000, ..SlotSettings::DEFAULT };
+        let settings =
+            SlotSettings { cover_per_mailbox_per_hour: 1000, ..SlotSettings::SEPARATE_MIXES };
         let parameters = Parameters::new(1).with_mixes(create_mixes(1), settings);
         let schedule = Schedule { start_ms: START_MS, period_ms: DEFAULT_PERIOD_MS };
         let network = TestNetwork::with_parameters(4, parameters, schedule, 1).network;

@@ -26,7 +26,8 @@ use rand::{SeedableRng, rngs::StdRng};
 use crate::{AgreedTime, AnswerDownload, Batch, Entry, Error, Exit, Release, Result};
 
 /// Slots of 10 minutes, in which any counter solves the work.
-const SETTINGS: SlotSettings = SlotSettings { record_difficulty: 4, ..SlotSettings::DEFAULT };
+const SETTINGS: SlotSettings =
+    SlotSettings { record_difficulty: 4, ..SlotSettings::SEPARATE_MIXES };
 const FREE_WORK: Work = Work([0, 1, 2, 3]);
 
 /// The servers, the clock and slot 0, whose route is mix 0 and then mix 1.

@@ -44,9 +44,8 @@ pub struct Parameters {
     pub cover_per_mailbox_per_hour: u32,
     /// In the order from which routes follow.
     pub mixes: Vec<MixDescriptor>,
-    /// Marks version 4: the servers [mix](crate::mixing), and `mixes` is empty. It gains privacy and
-    /// delivery while any f servers fail. It is off in every default, because it has not been tested
-    /// against lying servers; turn it on for those tests. See `journal/server-mixing.md`.
+    /// Marks version 4: the servers [mix](crate::mixing), and `mixes` is empty. Only a network of an
+    /// earlier release lacks it, until its operators approve the upgrade.
     pub has_server_mixing: bool,
     /// Empty until a change replaces the relays of the network files.
     pub relays: Vec<RelayEntry>,
@@ -95,7 +94,7 @@ pub fn get_default_mailbox_bits(user_count: u64) -> u8 {
 }
 
 impl Parameters {
-    /// Returns the default parameters for a network of `2^mailbox_bits` mailboxes and no mix.
+    /// Returns the default parameters for a network of `2^mailbox_bits` mailboxes.
     pub fn new(mailbox_bits: u8) -> Self {
         let SlotSettings {
             slot_s,
@@ -110,7 +109,7 @@ impl Parameters {
             pass_limit_per_s,
             cover_per_mailbox_per_hour,
             mixes: Vec::new(),
-            has_server_mixing: false,
+            has_server_mixing: true,
             relays: Vec::new(),
             challenge_difficulty: DEFAULT_CHALLENGE_DIFFICULTY,
             dkim_domains: BTreeSet::new(),
@@ -122,10 +121,16 @@ impl Parameters {
     /// Returns parameters of version 1 for one hashed mailbox.
     pub fn create_legacy(overall_per_s: u32, mailbox_per_s: u32, record_difficulty: u32) -> Self {
         let legacy_allowances = Some(LegacyAllowances { overall_per_s, mailbox_per_s });
-        Self { legacy_allowances, slot_s: 0, record_difficulty, ..Self::new(0) }
+        Self {
+            legacy_allowances,
+            slot_s: 0,
+            record_difficulty,
+            has_server_mixing: false,
+            ..Self::new(0)
+        }
     }
 
-    /// Returns these parameters with `mixes` and `settings`.
+    /// Returns these parameters in version 2 or 3, with the separate `mixes` and `settings`.
     pub fn with_mixes(self, mixes: Vec<MixDescriptor>, settings: SlotSettings) -> Self {
         let SlotSettings {
             slot_s,
@@ -140,6 +145,7 @@ impl Parameters {
             pass_limit_per_s,
             cover_per_mailbox_per_hour,
             mixes,
+            has_server_mixing: false,
             ..self
         }
     }

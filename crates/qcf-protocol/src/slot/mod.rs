@@ -116,15 +116,34 @@ impl MixDescriptor {
 
 impl SlotSettings {
     /// The price is 4 s of one server core, and the pass limit twice the reference peak of sends.
+    /// A batch has a mean of 8 cover rows for each log.
     pub const DEFAULT: Self = Self {
-        slot_s: 600,
+        slot_s: 1200,
         record_difficulty: 1 << 15,
         pass_limit_per_s: 1000,
         cover_per_mailbox_per_hour: 24,
     };
+    /// The default of releases 0.2 and 0.3.
+    pub const SEPARATE_MIXES: Self = Self { slot_s: 600, ..Self::DEFAULT };
     /// For a local cluster: a send takes seconds and a few milliseconds of work, and hides little.
     pub const LOCAL: Self =
         Self { slot_s: 1, record_difficulty: 32, pass_limit_per_s: 100_000, ..Self::DEFAULT };
+
+    /// Returns [`Self::DEFAULT`], with a slot that fits in a period of `period_ms`.
+    pub fn get_default(period_ms: u64) -> Self {
+        Self { slot_s: (period_ms / 1000).min(Self::DEFAULT.slot_s.into()) as u32, ..Self::DEFAULT }
+    }
+
+    /// Returns the settings with which a network with separate mixes starts to mix on its servers. The
+    /// default slot and cover become the new defaults, since half the cover would hide too little.
+    pub fn upgrade_defaults(self, period_ms: u64) -> Self {
+        let Self { slot_s, cover_per_mailbox_per_hour, .. } = Self::SEPARATE_MIXES;
+        if self != (Self { slot_s, cover_per_mailbox_per_hour, ..self }) {
+            return self;
+        }
+        let Self { slot_s, cover_per_mailbox_per_hour, .. } = Self::get_default(period_ms);
+        Self { slot_s, cover_per_mailbox_per_hour, ..self }
+    }
 }
 
 impl WorkTerms {

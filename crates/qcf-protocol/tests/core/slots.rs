@@ -70,8 +70,9 @@ fn the_first_mixes_serve_at_once_and_a_removed_one_stays_reachable_for_its_answe
         test.time_ms += 1_000_000;
         assert_eq!(test.network.get_slot_at(test.time_ms), Err(SlotError::NoMix));
         let parameters = test.network.get_config().parameters.clone();
-        let with_mixes =
-            |count| parameters.clone().with_mixes(create_mixes(count), SlotSettings::DEFAULT);
+        let with_mixes = |count| {
+            parameters.clone().with_mixes(create_mixes(count), SlotSettings::SEPARATE_MIXES)
+        };
         test.change_parameters(with_mixes(2)).unwrap();
         assert_eq!(test.network.get_slot_at(test.time_ms).unwrap().number, 1);
 

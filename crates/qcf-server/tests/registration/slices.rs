@@ -122,6 +122,8 @@ async fn each_slice_continues_at_the_step_that_the_last_did_not_reach() {
 /// Each call is cancelled once its notice has left, and so once its work is complete.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cancelled_call_loses_no_work_of_its_notice_until_that_expires() {
+    use qcf_protocol::SlotSettings;
+
     let fixture = Fixture::start(4).await;
     let (sender, mut submissions) = tokio::sync::mpsc::unbounded_channel();
     *fixture.submission_sink.lock() = Some(sender);
@@ -144,7 +146,7 @@ async fn a_cancelled_call_loses_no_work_of_its_notice_until_that_expires() {
     let first = submit_notice().await;
     fixture.advance_time(3600);
     assert_eq!(submit_notice().await, first);
-    fixture.advance_time(601);
+    fixture.advance_time(SlotSettings::DEFAULT.slot_s + 1);
     assert_ne!(submit_notice().await.record.get_expiry_s(), first.record.get_expiry_s());
 }
 

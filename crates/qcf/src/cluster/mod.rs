@@ -1,9 +1,9 @@
-//! The local cluster launcher: real servers, relays, mixes and a mail sink, one process each.
+//! The local cluster launcher: real servers, relays and a mail sink, one process each.
 //!
 //! ```no_run
 //! # use qcf::cluster::{Cluster, ClusterSpec, Topology};
 //! # fn main() -> anyhow::Result<()> {
-//! let topology = Topology::on_loopback(18_000, 7, 2)?.with_mixes(4)?;
+//! let topology = Topology::on_loopback(18_000, 7, 2)?;
 //! let cluster = Cluster::create("cluster".as_ref(), ClusterSpec::default(), topology)?;
 //! cluster.start(|_message| Ok(()))?;
 //! cluster.get_server(3)?.kill()?;
@@ -26,6 +26,7 @@ mod spec;
 mod startup;
 mod status;
 mod topology;
+mod upgrade;
 
 use std::path::Path;
 
@@ -68,11 +69,12 @@ struct Manifest {
 impl Cluster {
     /// Writes the identity keys and configuration files, and starts nothing. The paths in those
     /// files are relative, so the directory can be copied. A cluster in `directory` that has not
-    /// finished its founding is replaced.
+    /// finished its founding is replaced. Its servers mix, unless `topology` has separate mixes.
     pub fn create(directory: &Path, mut spec: ClusterSpec, topology: Topology) -> Result<Self> {
         let layout = Layout::new(directory)?;
         files::clear_directory(&layout)?;
         mail::add_intake_addresses(&mut spec, &topology)?;
+        spec.parameters.has_server_mixing = topology.mixes.is_empty();
         let manifest = Manifest { version: MANIFEST_VERSION, spec, topology };
         files::write_toml(&layout.get_manifest_file(), &manifest)?;
         files::write_process_directories(&layout, &manifest.spec, &manifest.topology)?;

@@ -12,7 +12,7 @@ use super::process::Program;
 
 pub const DEFAULT_SERVER_COUNT: usize = 40;
 pub const DEFAULT_RELAY_COUNT: usize = 3;
-/// With three or more, sends continue while one is stopped.
+/// For the tests of the separate mixes. With three or more, sends continue while one is stopped.
 pub const DEFAULT_MIX_COUNT: usize = 4;
 /// The reference deployment: 2,048 mailboxes.
 pub const DEFAULT_USER_COUNT: u64 = 2_000_000;
@@ -28,11 +28,11 @@ pub struct ClusterSpec {
     pub relay_delay_ms: u64,
     /// `None` selects [`estimate_round_trip_ms`].
     pub round_trip_ms: Option<u64>,
-    /// The `qcf` command line, for the relays, the mixes and the sink. `None` selects this executable.
+    /// The `qcf` command line, for the relays and the sink. `None` selects this executable.
     pub qcf_program: Option<Program>,
     /// Runs a server, given `--config FILE`. `None` selects `qcf server run`.
     pub server_program: Option<Program>,
-    /// They replace those of `parameters` when the mixes are listed.
+    /// They replace those of `parameters`.
     #[serde(default = "get_default_slot_settings")]
     pub slot_settings: SlotSettings,
     pub parameters: Parameters,

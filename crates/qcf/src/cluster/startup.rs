@@ -22,7 +22,7 @@ const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Cluster {
     /// Starts every stopped process, and returns when all servers are active, all relays listen
-    /// and no mix lacks a checkpoint, or the servers have a mixing key. On their first start, the servers found the network.
+    /// and the open slots have a mixing key. On their first start, the servers found the network.
     ///
     /// `observe` is called several times a second with a progress message. Its error aborts the
     /// wait and leaves the processes running.
@@ -37,9 +37,9 @@ impl Cluster {
         self.wait_for_founding(&mut observe)?;
         self.wait_until_active(&mut observe)?;
 
-        if self.has_unlisted_mixes()? {
+        if self.has_unfinished_upgrade()? {
             self.start_and_wait_for_relays(&mut observe)?;
-            self.list_added_mixes(&mut observe)?;
+            self.finish_upgrade(&mut observe)?;
         }
         self.start_mixes()?;
         let (processes, mixes) = (self.list_mixes(), &self.get_topology().mixes);

@@ -15,8 +15,8 @@ use serde_json::{Value, json};
 use crate::{
     cli::run_captured,
     cluster::{
-        Cleanup, Cluster, ClusterSpec, DEFAULT_MIX_COUNT, DEFAULT_RELAY_COUNT,
-        DEFAULT_SERVER_COUNT, Guard, Program, Topology, kill_processes, poll_until,
+        Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Program,
+        Topology, kill_processes, poll_until,
     },
     outcome::{CommandResult, Exit, Format, OrBadInput, Report, print_line},
     progress::Progress,
@@ -53,7 +53,6 @@ pub fn run(arguments: Arguments, format: Format) -> CommandResult {
     let (topology, _ports) =
         Topology::allocate(arguments.base_port, arguments.servers, DEFAULT_RELAY_COUNT)
             .or_bad_input()?;
-    let topology = topology.with_mixes(DEFAULT_MIX_COUNT)?;
     let directory = tempfile::Builder::new().prefix("qcf-demo-").tempdir()?;
     let _guard =
         Guard::spawn(&Program::find_current()?, directory.path(), Cleanup::RemoveDirectory)?;
@@ -109,8 +108,7 @@ impl Demo {
     fn start_cluster(&self) -> Result<()> {
         let server_count = self.cluster.get_server_count();
         self.print_step(&format!(
-            "Starting {server_count} servers, {DEFAULT_RELAY_COUNT} relays, {DEFAULT_MIX_COUNT} mixes \
-             and a mail sink."
+            "Starting {server_count} servers, {DEFAULT_RELAY_COUNT} relays and a mail sink."
         ));
         let progress = Progress::start("Starting the servers");
         self.cluster.start(|message| {

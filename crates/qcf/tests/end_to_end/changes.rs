@@ -216,7 +216,7 @@ fn mailbox_bits_change_at_a_period_boundary() {
     let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 6000);
     let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
     let old_mailbox = source.run(&["address", ADDRESS]).expect_json(0)["mailbox"].as_u64().unwrap();
-    // Mixes offer two periods ahead. A whole period is left for the change beyond them.
+    // Slots are open two periods ahead. A whole period is left for the change beyond them.
     let first_period = source.send("other@news.example", "")["period"].as_u64().unwrap() as u32 + 4;
     let layout = Layout { first_period, mailbox_bits: 0, desks: Default::default() };
     cluster.change_parameters(|parameters| parameters.layouts.push(layout)).unwrap();
@@ -262,7 +262,7 @@ fn every_send_is_saved_while_operators_drain_a_mix_and_add_its_successor() {
 }
 
 #[test]
-fn clients_mixes_and_cover_follow_the_replacement_of_the_only_relay() {
+fn clients_and_cover_follow_the_replacement_of_the_only_relay() {
     let cluster = TestCluster::launch(4);
     cluster.stop().unwrap();
     let set_cover_rate =
@@ -306,12 +306,6 @@ fn clients_mixes_and_cover_follow_the_replacement_of_the_only_relay() {
     approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
     run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
     wait_until("cover resumes", || has_metric("qcf_is_cover_failing 0"));
-    for index in 0..cluster.list_mixes().len() {
-        let admin_address = cluster.load_mix_config(index).unwrap().admin_listen;
-        wait_until("the mix follows the change", || {
-            fetch_text(admin_address, "/metrics").unwrap().contains("qcf_mix_epoch 2")
-        });
-    }
 }
 
 #[test]
@@ -351,7 +345,8 @@ fn removal_of_the_only_running_relay_is_not_submitted() {
 /// In a roster that has grown, every server that the mix knows may be among the f that are down.
 #[test]
 fn mix_gets_a_missed_change_from_a_relay_while_no_server_answers() {
-    let cluster = TestCluster::launch(4);
+    let cluster = TestCluster::create_with_mixes(4, 2, |_| {});
+    cluster.start_all();
     let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
     // The handshake of a first connection to another relay would state the epoch.
     cluster.get_layout().get_relay(1).kill().unwrap();
@@ -540,7 +535,7 @@ fn late_changes_are_refused_with_the_cause() {
     let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 5000);
     let source = cluster.create_client("source");
     let get_period = || source.send(ADDRESS, "note")["period"].as_u64().unwrap();
-    // Mixes offer two periods ahead.
+    // Slots are open two periods ahead.
     let first_period = get_period() + 4;
     let propose_approved = |options: &str, file_name: &str| {
         let propose = format!("change propose --output proposal.toml {options}");

@@ -216,7 +216,7 @@ fn kill_at_any_moment_loses_and_repeats_nothing() {
 }
 
 #[test]
-fn source_quits_after_a_mix_has_accepted_and_gets_the_receipt_in_every_interface() {
+fn source_quits_after_the_acceptance_and_gets_the_receipt_in_every_interface() {
     let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 5);
     let reporter = register_client(&cluster, "reporter", ADA);
     let names = ["outbox", "sync", "ui", "watch"];
@@ -231,7 +231,11 @@ fn source_quits_after_a_mix_has_accepted_and_gets_the_receipt_in_every_interface
     let mut send = sources[0].build_command(&["send", ADA, "--note", "outbox", "--json"]).0;
     let mut process = send.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(process.stderr.as_mut().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().contains("not saved yet; its receipt is due at")));
+    assert!(
+        lines.any(|line| line
+            .unwrap()
+            .contains("The servers have it, and will deliver it at about"))
+    );
     kill_process(Pid::from_child(&process), Signal::INT).unwrap();
     let output = process.wait_with_output().unwrap();
     let sent: Value = serde_json::from_slice(&output.stdout).unwrap();

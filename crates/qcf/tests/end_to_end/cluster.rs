@@ -14,8 +14,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{ClusterSlot, QcfCommand, TestCluster, wait_until};
 
-/// 4 servers, 3 relays, 4 mixes and the mail sink.
-const PROCESS_COUNT: usize = 12;
+/// 4 servers, 3 relays and the mail sink.
+const PROCESS_COUNT: usize = 8;
 
 #[test]
 fn up_serves_and_a_stopped_cluster_restarts_with_its_network() {

@@ -42,18 +42,17 @@ fn initialize_operators(slot: &ClusterSlot) -> Vec<PathBuf> {
 fn operators_get_the_same_network_file_although_one_is_killed() {
     let slot = ClusterSlot::acquire(4);
     let (root, operators) = (slot.get_directory(), initialize_operators(&slot));
-    let mix = qcf_protocol::testing::create_mixes(1).remove(0);
-    fs::write(root.join("mix.toml"), toml::to_string(&mix).unwrap()).unwrap();
     let assemble = "ceremony assemble 0.toml 1.toml 2.toml 3.toml --users 2000000 \
-        --desk Tips@News.Example --dkim-domain NEWS.example --mix mix.toml";
+        --desk Tips@News.Example --dkim-domain NEWS.example";
     let assembled = build_command(root, assemble).run_json().expect_json(0);
     let inspected = build_command(root, "ceremony inspect founding.toml").run_json().expect_json(0);
     assert_eq!(assembled, inspected);
     assert_eq!(inspected["parameters"]["layouts"][0]["mailbox_bits"], 11);
     assert_eq!(inspected["parameters"]["layouts"][0]["desks"][0], "tips@news.example");
     assert_eq!(inspected["parameters"]["dkim_domains"][0], "news.example");
-    assert_eq!(inspected["parameters"]["mixes"], serde_json::json!([mix]));
-    assert_eq!(inspected["parameters"]["slot_s"], 600);
+    assert_eq!(inspected["parameters"]["version"], 4, "the servers mix");
+    assert_eq!(inspected["parameters"]["cover_per_mailbox_per_hour"], 24);
+    assert_eq!(inspected["parameters"]["slot_s"], 1200);
     let digest = inspected["digest"].as_str().unwrap().to_uppercase();
     let build_join = |index: usize, timeout_s: u32| {
         let arguments = "ceremony join ../founding.toml --config server.toml";
@@ -106,7 +105,7 @@ fn bad_input_is_named() {
         (format!("{assemble} founding.toml --users 1"), "expected format"),
         (format!("{assemble} 3.toml --mailbox-bits 17"), "max_mailbox_bits"),
         (format!("{assemble} 3.toml --users 1 --relay relay.example:1=00"), "64 hexadecimal"),
-        (format!("{assemble} 3.toml --users 1 --mix 0.toml"), "mix descriptor 0.toml"),
+        (format!("{assemble} 3.toml --users 1 --mix 0.toml"), "this network's servers mix"),
         (format!("{assemble} 3.toml --users 1 --slot-s 0"), "slot_s is 0"),
         (format!("{assemble} 3.toml --users 1 --slot-s 61 --period-s 60"), "longer than a period"),
         (format!("{join} {}", "0".repeat(40)), "not the expected"),

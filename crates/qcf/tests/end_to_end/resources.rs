@@ -54,9 +54,21 @@ fn a_server_that_cannot_write_its_vote_journal_exits_with_the_cause() {
 #[cfg(feature = "interop-tests")]
 #[test]
 fn a_server_whose_key_disk_is_full_deletes_its_expired_periods() {
+    use qcf_protocol::mixing::TableKind;
+
     let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 6000);
     let (server, config) = (cluster.get_server(3).unwrap(), cluster.load_server_config(3).unwrap());
-    let count_periods = || qcf_server::replica::check_period_files(&config.data_directory).ok();
+    // Tables of envelopes stay for 80 minutes, whatever the period.
+    let holds_envelopes = |entry: &fs::DirEntry| {
+        let table =
+            entry.file_name().to_str().and_then(|it| it.strip_prefix("period-")?.parse().ok());
+        matches!(table.map(TableKind::from_table), Some(TableKind::Envelopes { .. }))
+    };
+    let count_periods = || {
+        let count = qcf_server::replica::check_period_files(&config.data_directory).ok()?;
+        let entries = fs::read_dir(config.data_directory.join("mailboxes")).ok()?;
+        count.checked_sub(entries.flatten().filter(holds_envelopes).count())
+    };
     let source = cluster.create_client("source");
     wait_until("a snapshot covers a period", || {
         source.run(&["send", ADDRESS, "--note", "expires"]);

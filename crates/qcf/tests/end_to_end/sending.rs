@@ -19,11 +19,11 @@ use qcf_client::{
         TransportResponse,
     },
 };
-use qcf_crypto::ed25519;
 use qcf_mix::Mix;
 use qcf_protocol::{
     Descriptor, EpochRange, Request, Response,
-    envelope::{MixRejection, MixRequest, MixResponse},
+    envelope::{MixRejection, MixResponse},
+    mixing::MixingRequest,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -90,7 +90,7 @@ impl DenyingCluster {
     }
 }
 
-/// Loses its link between the reservation of a slot and the upload.
+/// Loses its link between the terms of a send and its upload.
 struct OfflineUploadTransport(RelayTransport);
 
 #[async_trait]
@@ -99,25 +99,16 @@ impl Transport for OfflineUploadTransport {
         self.0.connect(context).await
     }
 
-    async fn call_mix(
-        &self,
-        mix: &ed25519::PublicKey,
-        request: &Request,
-        context: &OperationContext,
-    ) -> Result<TransportResponse, TransportError> {
-        if matches!(request, Request::Mix(it) if matches!(**it, MixRequest::Upload(_))) {
-            let kind = ErrorKind::RelayUnavailable("offline".into());
-            return Err(TransportError { kind, was_sent: false });
-        }
-        self.0.call_mix(mix, request, context).await
-    }
-
     async fn call(
         &self,
         server: &Descriptor,
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
+        if matches!(request, Request::Mixing(it) if matches!(**it, MixingRequest::Submit(_))) {
+            let kind = ErrorKind::RelayUnavailable("offline".into());
+            return Err(TransportError { kind, was_sent: false });
+        }
         self.0.call(server, request, context).await
     }
 

@@ -22,7 +22,10 @@ const ADDRESS: &str = "ada@example.org";
 /// A limit on the size of files fails writes as a full disk does, and needs no privilege.
 #[test]
 fn a_server_stops_on_a_full_disk_and_resumes_with_room() {
-    let cluster = TestCluster::launch(4);
+    // The cover of one batch exceeds the limit below.
+    let cluster = TestCluster::launch_with(4, |spec| {
+        spec.slot_settings.cover_per_mailbox_per_hour = 8 * 3600
+    });
     let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
     reporter.register(ADDRESS);
     cluster.kill_servers(&[3]);

@@ -491,12 +491,16 @@ fn accepted_request_shows_when_its_receipt_is_due_also_after_a_restart() {
     let ui = TestUi::launch(&source);
     assert!(!ui.follow_redirects(ui.get("write")).1.text.contains("too short"));
     ui.post("write", &format!("address={REPORTER}&note=waiting"));
-    wait_until("a mix has accepted the request", || ui.get("sent").text.contains(">Accepted<"));
+    wait_until("the servers have accepted the request", || {
+        ui.get("sent").text.contains(">Accepted<")
+    });
     drop(ui);
 
     let ui = TestUi::launch(&source);
     let page = ui.get(&format!("record{}", ui.get("sent").find_between("href=\"record", "\"")));
-    for expected in ["not saved yet; its receipt is due at", ">waiting<", "refresh: 90"] {
+    for expected in
+        ["The servers have it, and will deliver it at about", ">waiting<", "refresh: 90"]
+    {
         page.expect(200, expected);
     }
 }

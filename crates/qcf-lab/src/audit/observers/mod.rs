@@ -26,8 +26,8 @@ use crate::{send::FREE_SETTINGS, temporary_cluster::TemporaryCluster};
 
 /// A slot of one second with the cover of a default slot.
 const COVERED_SETTINGS: SlotSettings = SlotSettings {
-    cover_per_mailbox_per_hour: SlotSettings::DEFAULT.cover_per_mailbox_per_hour
-        * SlotSettings::DEFAULT.slot_s,
+    cover_per_mailbox_per_hour: SlotSettings::SEPARATE_MIXES.cover_per_mailbox_per_hour
+        * SlotSettings::SEPARATE_MIXES.slot_s,
     ..FREE_SETTINGS
 };
 /// A control's advantage is near 1, so few pairs show it.
@@ -81,7 +81,7 @@ pub fn measure_observers(
     let mailbox_bits = (pair_count / 8).ilog2().clamp(MAILBOX_BITS_RANGE.0, MAILBOX_BITS_RANGE.1);
     let source_count = (1 << mailbox_bits) - 1;
     let cluster = TemporaryCluster::start_with_hooks(
-        Parameters::new(mailbox_bits as u8),
+        Parameters { has_server_mixing: false, ..Parameters::new(mailbox_bits as u8) },
         COVERED_SETTINGS,
         base_port,
     )?;

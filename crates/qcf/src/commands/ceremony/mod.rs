@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow};
 use clap::{Args, Subcommand, value_parser};
 use qcf_ceremony::{Document, Founding, ShortDigest, SignedDescriptor, save_network};
 use qcf_protocol::{
-    Descriptor, Parameters, RelayEntry, Schedule,
+    Descriptor, Parameters, RelayEntry, Schedule, SlotSettings,
     constants::{DEFAULT_PERIOD_MS, MAX_MAILBOX_BITS},
     parameters::get_default_mailbox_bits,
     roster::{get_fault_limit, get_quorum},
@@ -18,9 +18,7 @@ use serde_json::json;
 
 use self::{
     member::{MemberArguments, classify_error},
-    parameters::{
-        ParameterArguments, describe_mix_shortage, describe_parameters, get_default_slot_settings,
-    },
+    parameters::{ParameterArguments, describe_parameters},
 };
 use crate::{
     commands::output_file::check_output_file,
@@ -57,8 +55,8 @@ pub struct AssembleArguments {
     /// The descriptors, in roster order
     #[arg(required = true, value_name = "DESCRIPTOR")]
     descriptors: Vec<PathBuf>,
-    /// A relay, with the key that `qcf relay --init` prints
-    #[arg(long, value_name = "HOST:PORT=KEY", value_parser = parse_relay)]
+    /// A relay by its https URL or HOST:PORT, with the key that `qcf relay --init` prints
+    #[arg(long, value_name = "ADDRESS=KEY", value_parser = parse_relay)]
     relay: Vec<RelayEntry>,
     /// The expected number of users, which sizes the mailboxes
     #[arg(
@@ -120,7 +118,7 @@ fn assemble_founding(arguments: AssembleArguments) -> CommandResult {
         .unwrap_or_else(|| get_default_mailbox_bits(arguments.users.unwrap_or_default()));
     let period_ms = u64::from(arguments.period_s) * 1000;
     let mut parameters =
-        Parameters::new(mailbox_bits).with_mixes(Vec::new(), get_default_slot_settings(period_ms));
+        Parameters::new(mailbox_bits).with_server_mixing(SlotSettings::get_default(period_ms));
     arguments.parameters.apply(&mut parameters, 0).or_bad_input()?;
     let default_limit =
         mailbox_bits.saturating_add(DEFAULT_SPARE_MAILBOX_BITS).min(MAX_MAILBOX_BITS);
@@ -147,7 +145,6 @@ fn describe_founding(founding: &Founding) -> Report {
         .collect();
     lines.extend(relays.iter().map(|relay| format!("relay: {} key {}", relay.address, relay.key)));
     lines.extend(describe_parameters(parameters));
-    lines.extend(describe_mix_shortage(parameters));
     lines.extend([
         format!("maximum mailbox bits: {max_mailbox_bits}"),
         format!(
@@ -186,7 +183,7 @@ fn join_founding(founding: &Founding, arguments: &MemberArguments) -> CommandRes
 }
 
 pub fn parse_relay(text: &str) -> anyhow::Result<RelayEntry> {
-    let (address, key) = text.trim().split_once('=').context("expected HOST:PORT=KEY")?;
+    let (address, key) = text.trim().split_once('=').context("expected ADDRESS=KEY")?;
     let key = key.parse().context("the key is not 64 hexadecimal digits")?;
     let relay = RelayEntry { address: address.into(), key };
     relay.validate()?;

@@ -8,9 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use qcf_io::files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
-use qcf_protocol::{
-    Address, Layout, MixDescriptor, Parameters, SlotSettings, address::canonicalize_domain,
-};
+use qcf_protocol::{Address, Layout, MixDescriptor, Parameters, address::canonicalize_domain};
 
 #[derive(Args)]
 #[command(next_help_heading = "Parameters")]
@@ -36,19 +34,19 @@ pub struct ParameterArguments {
     /// Remove an intake address
     #[arg(long, value_name = "ADDRESS")]
     remove_intake_address: Vec<Address>,
-    /// List the mix whose descriptor `qcf mix --init` printed, or update its name and address
-    #[arg(long, value_name = "DESCRIPTOR")]
+    /// Before the upgrade to mixing by the servers: list a separate mix, or update its address
+    #[arg(long, hide = true, value_name = "DESCRIPTOR")]
     mix: Vec<PathBuf>,
-    /// Give a mix no more slots; it stays reachable while it holds answers
-    #[arg(long, value_name = "NAME")]
+    /// Before that upgrade: give a mix no more slots; it stays reachable while it holds answers
+    #[arg(long, hide = true, value_name = "NAME")]
     remove_mix: Vec<String>,
-    /// The length of a slot [default at the founding: 600]
+    /// The length of a slot [default at the founding: 1200]
     #[arg(long, value_name = "SECONDS")]
     slot_s: Option<u32>,
-    /// The records that an exit may release for each second of a slot, cover included
+    /// The envelopes that may wait for delivery, for each second of a slot (or of 1,200 s, if longer)
     #[arg(long, value_name = "N")]
     pass_limit_per_s: Option<u32>,
-    /// The cover that the entry adds to each mailbox, and the exit again
+    /// The mean cover of each mailbox, while slots have sends [default at the founding: 24]
     #[arg(long, value_name = "N")]
     cover_per_mailbox_per_hour: Option<u32>,
     /// The mean number of hash evaluations for a request, a reply or a notice
@@ -62,6 +60,15 @@ pub struct ParameterArguments {
 impl ParameterArguments {
     pub fn get_mailbox_bits(&self) -> Option<u8> {
         self.mailbox_bits
+    }
+
+    /// Returns whether the options edit the separate mixes of `current`, and leave one. Every other
+    /// change makes the servers mix.
+    pub fn keeps_separate_mix(&self, current: &Parameters) -> bool {
+        let is_kept = |mix: &MixDescriptor| !self.remove_mix.contains(&mix.name);
+        !current.is_legacy()
+            && (!self.mix.is_empty()
+                || (!self.remove_mix.is_empty() && current.mixes.iter().any(is_kept)))
     }
 
     /// Edits `parameters`. Mailbox bits and desks change in `first_period` and all later periods.
@@ -86,6 +93,10 @@ impl ParameterArguments {
         if self.mailbox_bits.is_some() || !self.desk.is_empty() || !self.remove_desk.is_empty() {
             self.edit_layouts(parameters, first_period)?;
         }
+        ensure!(
+            !parameters.has_server_mixing || (self.mix.is_empty() && self.remove_mix.is_empty()),
+            "--mix and --remove-mix do not apply: this network's servers mix, and it has no separate mix"
+        );
         self.edit_mixes(&mut parameters.mixes)
     }
 
@@ -122,12 +133,6 @@ impl ParameterArguments {
         }
         Ok(())
     }
-}
-
-/// Returns the default slot settings, with a slot that fits in a period of `period_ms`.
-pub fn get_default_slot_settings(period_ms: u64) -> SlotSettings {
-    let slot_s = (period_ms / 1000).min(SlotSettings::DEFAULT.slot_s.into()) as u32;
-    SlotSettings { slot_s, ..SlotSettings::DEFAULT }
 }
 
 /// Returns one line for each setting and each list entry, so that two lists can be compared.
@@ -183,14 +188,10 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
     lines
 }
 
-/// Returns what operators must know before they accept a network with fewer than two mixes.
+/// Returns what operators must know before they accept a network with one separate mix.
 pub fn describe_mix_shortage(parameters: &Parameters) -> Option<String> {
-    match parameters.mixes.len() {
-        _ if parameters.has_server_mixing => None,
-        0 => Some("No mix is listed: requests and replies are refused until a change adds one with --mix.".into()),
-        1 => Some("Only one mix is listed: it alone can link a sender to a mailbox. List four.".into()),
-        _ => None,
-    }
+    (parameters.mixes.len() == 1)
+        .then(|| "Only one mix is listed: it alone can link a sender to a mailbox.".into())
 }
 
 fn load_mix_descriptor(path: &Path) -> Result<MixDescriptor> {

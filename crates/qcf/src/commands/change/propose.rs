@@ -7,14 +7,11 @@ use clap::Args;
 use qcf_ceremony::{
     ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, MAX_PROPOSAL_LIFETIME, SignedDescriptor,
 };
-use qcf_protocol::{Descriptor, Network, Parameters, RelayEntry};
+use qcf_protocol::{Descriptor, Network, Parameters, RelayEntry, SlotSettings};
 
 use super::{ConnectionArguments, describe_change};
 use crate::{
-    commands::ceremony::{
-        parameters::{ParameterArguments, get_default_slot_settings},
-        parse_relay,
-    },
+    commands::ceremony::{parameters::ParameterArguments, parse_relay},
     commands::output_file::check_output_file,
     outcome::{CommandResult, OrBadInput},
     progress::Progress,
@@ -40,11 +37,11 @@ pub struct Arguments {
     /// Renew every share and signing key, and repair lost ones, even if no server changes
     #[arg(long)]
     reshare: bool,
-    /// List a relay, with the key that `qcf relay --init` prints, or update its key
-    #[arg(long, value_name = "HOST:PORT=KEY", value_parser = parse_relay)]
+    /// List a relay by its https URL or HOST:PORT, with the key that `qcf relay --init` prints, or update its key
+    #[arg(long, value_name = "ADDRESS=KEY", value_parser = parse_relay)]
     relay: Vec<RelayEntry>,
     /// Remove a relay; keep it running until its clients have seen the change
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "ADDRESS")]
     remove_relay: Vec<String>,
     /// The first period with the new mailbox bits and desks [default: the first possible one]
     #[arg(long, value_name = "PERIOD")]
@@ -90,9 +87,11 @@ impl Arguments {
         let current = &network.get_config().parameters;
         let mut parameters = current.clone();
         let schedule = network.get_schedule();
-        if parameters.is_legacy() {
-            parameters =
-                parameters.with_mixes(Vec::new(), get_default_slot_settings(schedule.period_ms));
+        if !current.has_server_mixing && !self.parameters.keeps_separate_mix(current) {
+            parameters = parameters.with_server_mixing(match current.is_legacy() {
+                true => SlotSettings::get_default(schedule.period_ms),
+                false => current.get_slot_settings().upgrade_defaults(schedule.period_ms),
+            });
         }
         let first_period = schedule.get_period(network.get_offer_horizon_ms(time_ms)) + 1;
         self.parameters.apply(&mut parameters, self.from_period.unwrap_or(first_period))?;

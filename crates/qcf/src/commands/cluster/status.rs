@@ -14,7 +14,7 @@ pub fn run(cluster: &Cluster) -> CommandResult {
     rows.extend(status.servers.iter().map(format_row));
     let text = format!(
         "{}\n\nActive: {} of {} servers; a quorum is {}. Leader: {}.\n\
-         Relays running: {} of {}. Mixes running: {} of {}. Mail sink: {}.",
+         Relays running: {} of {}. Mail sink: {}.",
         format_table(&rows),
         status.count_active(),
         status.servers.len(),
@@ -22,8 +22,6 @@ pub fn run(cluster: &Cluster) -> CommandResult {
         format_optional(status.leader),
         status.relays.iter().filter(|relay| relay.pid.is_some()).count(),
         status.relays.len(),
-        status.mixes.iter().filter(|mix| mix.process.pid.is_some()).count(),
-        status.mixes.len(),
         if status.mail_sink.pid.is_some() { "running" } else { "down" },
     );
     Ok(Report::new(status, text))

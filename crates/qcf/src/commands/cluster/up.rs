@@ -12,8 +12,8 @@ use qcf_protocol::{
 use super::Directory;
 use crate::{
     cluster::{
-        Cleanup, Cluster, ClusterSpec, DEFAULT_MIX_COUNT, DEFAULT_RELAY_COUNT,
-        DEFAULT_SERVER_COUNT, Guard, Layout, Topology, count_running,
+        Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Layout,
+        Topology, count_running,
     },
     outcome::{CommandError, CommandResult, OrBadInput, Report},
     progress::Progress,
@@ -44,13 +44,10 @@ pub struct Arguments {
     /// The number of relays, 1 to 8 [default: 3]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
-    /// The number of mixes, 1 to 8 [default: 4]
-    #[arg(long, value_name = "N")]
+    /// Run 1 to 8 separate mixes, as release 0.3 did, and do not upgrade a cluster that has them. It
+    /// is only for their own tests; see `journal/upgrade-to-server-mixing.md`.
+    #[arg(long, hide = true, value_name = "N")]
     mixes: Option<usize>,
-    /// The servers mix, and no mix process runs. It is hidden until it has been tested against lying
-    /// servers; see `journal/server-mixing.md`.
-    #[arg(long, hide = true, conflicts_with = "mixes")]
-    server_mixing: bool,
     /// The length of a slot, after whose end a request gets its receipt [default: 1]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_S)))]
     slot_s: Option<u32>,
@@ -71,7 +68,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let progress = Progress::start("Creating the cluster");
     let directory = &arguments.directory.path;
     let layout = Layout::new(directory).or_bad_input()?;
-    let mix_count = arguments.mixes.unwrap_or(DEFAULT_MIX_COUNT);
+    let mut upgrade_note = String::new();
     let (cluster, _ports) = if layout
         .is_founded()
         .with_context(|| format!("cannot read {}", layout.get_root().display()))?
@@ -79,10 +76,18 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let mut cluster = arguments.directory.open()?;
         let spec = arguments.override_spec(cluster.get_spec().clone()).or_bad_input()?;
         arguments.check_restart(&cluster, &spec).or_bad_input()?;
-        if cluster.lacks_send_path() {
+        if cluster.needs_upgrade() && arguments.mixes.is_none() {
             // Processes of an earlier release would refuse the change.
             ensure_stopped(&layout).or_bad_input()?;
-            cluster.add_mixes(mix_count, spec.slot_settings).or_bad_input()?;
+            let settings = match arguments.slot_s {
+                Some(_) => spec.slot_settings,
+                None => spec.slot_settings.upgrade_defaults(spec.period_ms),
+            };
+            cluster.prepare_upgrade(settings)?;
+            upgrade_note = format!(
+                "\nUpgraded: the servers now mix, in slots of {} s, and no mix process runs.",
+                settings.slot_s
+            );
         }
         (cluster, None)
     } else {
@@ -92,9 +97,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
             arguments.relays.unwrap_or(DEFAULT_RELAY_COUNT),
         )
         .or_bad_input()?;
-        let topology = match arguments.server_mixing {
-            true => topology,
-            false => topology.with_mixes(mix_count).or_bad_input()?,
+        let topology = match arguments.mixes {
+            Some(mix_count) => topology.with_mixes(mix_count).or_bad_input()?,
+            None => topology,
         };
         let spec = arguments.override_spec(ClusterSpec::default()).or_bad_input()?;
         (Cluster::create(directory, spec, topology).or_bad_input()?, ports)
@@ -117,7 +122,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     guard.map(Guard::release).transpose()?;
 
     let text = format!(
-        "{} servers are active after {:.1} s.\nNetwork file: {}\nMaildir root: {}",
+        "{} servers are active after {:.1} s.{upgrade_note}\nNetwork file: {}\nMaildir root: {}",
         status.servers.len(),
         start_time.elapsed().as_secs_f64(),
         status.network_file.display(),
@@ -129,7 +134,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
 fn ensure_stopped(layout: &Layout) -> Result<()> {
     ensure!(
         count_running(&layout.list_processes())? == 0,
-        "the cluster in {} is running without mixes; stop it with `qcf cluster down` first",
+        "the cluster in {} is of an earlier release; to upgrade it, stop it with `qcf cluster down` first",
         layout.get_root().display()
     );
     Ok(())
@@ -138,9 +143,7 @@ fn ensure_stopped(layout: &Layout) -> Result<()> {
 impl Arguments {
     fn override_spec(&self, spec: ClusterSpec) -> Result<ClusterSpec> {
         let mailbox_bits = self.users.map(get_default_mailbox_bits);
-        let has_server_mixing = self.server_mixing || spec.parameters.has_server_mixing;
         let mut parameters = mailbox_bits.map_or(spec.parameters, Parameters::new);
-        parameters.has_server_mixing = has_server_mixing;
         parameters.dkim_domains.extend(self.dkim_domain.iter().cloned());
         let period_ms = self.period_s.map_or(spec.period_ms, |period_s| period_s * 1000);
         let (period_s, slot_s) =
@@ -165,23 +168,16 @@ impl Arguments {
     fn check_restart(&self, cluster: &Cluster, requested: &ClusterSpec) -> Result<()> {
         let (spec, topology) = (cluster.get_spec(), cluster.get_topology());
         let (base_port, mix_count) = (topology.get_base_port(), topology.mixes.len());
+        let lacks_slots = spec.parameters.is_legacy();
         for (option, matches) in [
             ("--servers", self.servers.is_none_or(|count| count == topology.servers.len())),
             ("--relays", self.relays.is_none_or(|count| count == topology.relays.len())),
-            (
-                "--mixes",
-                cluster.lacks_send_path() || self.mixes.is_none_or(|count| count == mix_count),
-            ),
+            ("--mixes", self.mixes.is_none_or(|count| count == mix_count)),
             (
                 "--slot-s",
-                cluster.lacks_send_path()
-                    || requested.slot_settings.slot_s == spec.slot_settings.slot_s,
+                lacks_slots || requested.slot_settings.slot_s == spec.slot_settings.slot_s,
             ),
-            (
-                "--record-difficulty",
-                cluster.lacks_send_path() || requested.slot_settings == spec.slot_settings,
-            ),
-            ("--server-mixing", !self.server_mixing || spec.parameters.has_server_mixing),
+            ("--record-difficulty", lacks_slots || requested.slot_settings == spec.slot_settings),
             ("--base-port", self.base_port.is_none_or(|port| port == base_port)),
             ("--users", requested.parameters.layouts == spec.parameters.layouts),
             (

@@ -10,10 +10,7 @@ use crate::{
 const ADDRESS: &str = "ada@news.example";
 
 fn launch_cluster() -> TestCluster {
-    TestCluster::launch_by_command(
-        4,
-        &["--server-mixing", "--users", "4000", "--relay-delay-ms", "0"],
-    )
+    TestCluster::launch_by_command(4, &["--users", "4000", "--relay-delay-ms", "0"])
 }
 
 #[test]
@@ -74,7 +71,7 @@ fn no_wait_ends_at_the_acceptance_and_the_outbox_collects_the_receipt() {
 
 #[test]
 fn the_page_warns_of_little_cover_and_says_that_an_accepted_source_is_done() {
-    let arguments = ["--server-mixing", "--users", "4000", "--slot-s", "600"];
+    let arguments = ["--users", "4000", "--slot-s", "600"];
     let cluster = TestCluster::launch_by_command(4, &arguments);
     let ui = TestUi::launch(&cluster.create_client("source"));
     let form = ui.get("write").text;

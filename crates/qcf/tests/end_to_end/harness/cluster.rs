@@ -18,7 +18,6 @@ use tempfile::TempDir;
 use super::{Output, QcfCommand, command::QCF_PATH, testing::acquire_slot, wait_until};
 
 const RELAY_COUNT: usize = 2;
-const MIX_COUNT: usize = 2;
 const MAILBOX_BITS: u8 = 4;
 /// These clusters serve one command at a time.
 const CORES_PER_CLUSTER: usize = 1;
@@ -35,7 +34,7 @@ pub struct ClusterSlot {
     _lock: File,
 }
 
-/// A cluster with 2 relays without delay, 2 mixes and 16 mailboxes. It dereferences to the launcher's
+/// A cluster with 2 relays without delay and 16 mailboxes. It dereferences to the launcher's
 /// [`Cluster`], and prints the end of its logs if the test fails.
 pub struct TestCluster {
     cluster: Cluster,
@@ -103,12 +102,21 @@ impl TestCluster {
 
     /// Starts nothing, so that the test can edit the configuration before [`Self::start_all`].
     pub fn create(server_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
-        Self::create_with_mixes(server_count, MIX_COUNT, edit_spec)
+        Self::create_with_topology(server_count, |topology| topology, edit_spec)
     }
 
+    /// Like [`Self::create`], for the tests of the separate mixes.
     pub fn create_with_mixes(
         server_count: usize,
         mix_count: usize,
+        edit_spec: impl FnOnce(&mut ClusterSpec),
+    ) -> Self {
+        Self::create_with_topology(server_count, |it| it.with_mixes(mix_count).unwrap(), edit_spec)
+    }
+
+    fn create_with_topology(
+        server_count: usize,
+        edit_topology: impl FnOnce(Topology) -> Topology,
         edit_spec: impl FnOnce(&mut ClusterSpec),
     ) -> Self {
         let slot = ClusterSlot::acquire(server_count);
@@ -120,8 +128,8 @@ impl TestCluster {
         };
         edit_spec(&mut spec);
         let topology = Topology::on_loopback(slot.get_base_port(), server_count, RELAY_COUNT);
-        let topology = topology.and_then(|topology| topology.with_mixes(mix_count));
-        let cluster = Cluster::create(slot.get_directory(), spec, topology.unwrap()).unwrap();
+        let topology = edit_topology(topology.unwrap());
+        let cluster = Cluster::create(slot.get_directory(), spec, topology).unwrap();
         Self { cluster, slot }
     }
 

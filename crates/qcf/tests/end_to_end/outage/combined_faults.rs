@@ -35,7 +35,7 @@ fn forty_servers_serve_without_13_and_a_relay_and_refuse_cleanly_without_14() {
 #[test]
 fn default_slot_takes_a_send_on_a_slow_link_without_a_mix_a_relay_and_a_server() {
     let cluster = TestCluster::create_with_mixes(4, 4, |spec| {
-        spec.slot_settings.slot_s = SlotSettings::DEFAULT.slot_s;
+        spec.slot_settings.slot_s = SlotSettings::SEPARATE_MIXES.slot_s;
     });
     cluster.start_all();
     // It is the exit of slot 0 and the entry of slot 1.
