@@ -32,9 +32,9 @@ pub fn describe_codename(network: &Network) -> String {
 pub fn describe_empty_restore(network: &Network) -> String {
     let slot_ms = u64::from(network.get_config().parameters.slot_s) * 1000;
     format!(
-        "A request that you sent less than {} ago may still be on its way, usually for {}: try again then, \
-         before you repeat it. The servers may have deleted one that is over {} old, with its backup, whether \
-         or not anyone read it. Otherwise check the address.",
+        "A request that you sent less than {} ago, or just before an outage, may still be on its way, usually \
+         for {}: try again then, before you repeat it. The servers may have deleted one that is over {} \
+         old, with its backup, whether or not anyone read it. Otherwise check the address.",
         format_duration(SLOT_LIFETIME_MS.min(get_period_ms(network)).max(2 * slot_ms)),
         format_duration(2 * slot_ms),
         format_retention(network)

@@ -94,8 +94,10 @@ impl Client {
             && let Some(archive) =
                 rows.get_subscription(Mailbox::NoticeArchive).filter(|it| it.is_dormant())
         {
-            let due_time_ms =
-                Some(network.get_schedule().get_period_end_ms(own.first_open_period + 1));
+            let due_time_ms = Some(match rows.agreed_time {
+                Some(time) => time.get_deadline_ms(own.first_open_period),
+                None => network.get_schedule().get_period_end_ms(own.first_open_period + 1),
+            });
             let target = create_target(rows, &network, archive.clone(), &mut rng);
             targets.extend(target.map(|target| Target { due_time_ms, ..target }));
         }

@@ -45,14 +45,14 @@ impl ManifestRange {
         slot: &MixingSlot,
         batches: RangeInclusive<BatchId>,
     ) -> Result<ManifestState, VerifyError> {
-        let periods = network.get_schedule().get_retained_periods(checkpoint.get_header().time_ms);
+        let first_period = checkpoint.get_header().get_first_period(network.get_schedule());
         let (view, log) = (self.state.verify(checkpoint)?, get_manifest_log(slot.period));
         if view.get_view().first_unfinished_batch <= *batches.end() {
             return Ok(ManifestState::Unfinished);
         }
         let head = match view.get_view().tables.iter().any(|(table, _)| *table == log.period) {
             true => Some(view.verify_head(log, self.head.ok_or(VerifyError::InvalidProof)?)?),
-            false if slot.period < *periods.start() => return Ok(ManifestState::Deleted),
+            false if slot.period < first_period => return Ok(ManifestState::Deleted),
             false => None,
         };
         let length = head.as_ref().map_or(0, VerifiedHead::get_length);
