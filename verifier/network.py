@@ -27,6 +27,8 @@ from .slots import (
 )
 
 Table = dict[str, Any]
+DELAY_MARKER = 255
+ARCHIVE_FLAG = 2**31
 FINALIZE_VOTE = b"\x02"
 # The order of the fields in the encoding.
 VERSION_1_FIELDS = (
@@ -170,6 +172,7 @@ class Checkpoint:
     config_digest: bytes
     control_digest: bytes
     period_roots: list[bytes]
+    extended_tables: list[int]
     signers: list[int]
     vote: bytes  # What the signers signed, after the label and the network id.
     signature: bytes
@@ -177,7 +180,12 @@ class Checkpoint:
     @classmethod
     def read(cls, reader: Reader) -> Self:
         start = reader.offset
-        require(reader.read_integer(1) == 1, "the header's version is not 1")
+        version, extended_tables = reader.read_integer(1), []
+        if version == DELAY_MARKER:
+            reader.read_bytes(8 + 8)  # delivery_time_ms, deletion_time_ms
+            extended_tables = reader.read_list(lambda: reader.read_integer(4))
+            version = reader.read_integer(1)
+        require(version == 1, "the header's version is not 1")
         epoch, _, _, time_ms = [reader.read_integer(8) for _ in HEADER_INTEGER_FIELDS]
         digests = {name: reader.read_bytes(32) for name in HEADER_DIGEST_FIELDS}
         roots = reader.read_digests()
@@ -187,7 +195,17 @@ class Checkpoint:
         signers = [index for index in range(128) if bitmap >> index & 1]
         vote = encode_integer(epoch, 8) + view + FINALIZE_VOTE + parent_view + digest
         config, control = digests["config_digest"], digests["control_digest"]
-        return cls(epoch, time_ms, config, control, roots, signers, vote, signature)
+        return cls(
+            epoch,
+            time_ms,
+            config,
+            control,
+            roots,
+            extended_tables,
+            signers,
+            vote,
+            signature,
+        )
 
 
 class Network:
@@ -305,6 +323,11 @@ class Network:
         first = max(self.get_period(time_ms - lifetime_ms - 1) - 1, current - 2, 0)
         return range(first, current + 1)
 
+    def list_periods(self, checkpoint: Checkpoint) -> list[int]:
+        """Returns the periods that have a table under `checkpoint`, oldest first."""
+        extended = [it for it in checkpoint.extended_tables if it < ARCHIVE_FLAG]
+        return [*extended, *self.get_retained_periods(checkpoint.time_ms)]
+
     def get_mailbox(self, period: int, address: str) -> int:
         layout = self.configs[max(self.configs)].get_layout(period)
         if address in layout.desks:
@@ -358,10 +381,20 @@ def encode_config(config: Table) -> bytes:
     )
 
 
+def encode_delay(delay: Table) -> bytes:
+    return (
+        encode_integer(DELAY_MARKER, 1)
+        + encode_integer(delay["delivery_time_ms"], 8)
+        + encode_integer(delay["deletion_time_ms"], 8)
+        + encode_list(encode_integer(table, 4) for table in delay["extended_tables"])
+    )
+
+
 def encode_checkpoint(checkpoint: Table) -> bytes:
     header, certificate = checkpoint["header"], checkpoint["certificate"]
     return (
-        encode_integer(header["version"], 1)
+        (encode_delay(header["delay"]) if "delay" in header else b"")
+        + encode_integer(header["version"], 1)
         + b"".join(encode_integer(header[name], 8) for name in HEADER_INTEGER_FIELDS)
         + b"".join(bytes.fromhex(header[name]) for name in HEADER_DIGEST_FIELDS)
         + encode_list(map(bytes.fromhex, header["period_roots"]))

@@ -65,7 +65,7 @@ def read_log_receipt(
     head, head_path = reader.read_bytes(HEAD_SIZE), reader.read_digests()
     position, record = reader.read_integer(8), reader.read_bytes(RECORD_SIZE)
     record_path = reader.read_digests()
-    periods = network.get_retained_periods(checkpoint.time_ms)
+    periods = network.list_periods(checkpoint)
     # The roots of the notice archives follow those of the periods.
     period_roots = checkpoint.period_roots[: len(periods)]
     table_roots = dict(zip(periods, period_roots, strict=True))

@@ -230,6 +230,21 @@ class VectorTest(unittest.TestCase):
             with self.assertRaisesRegex(VerificationError, message):
                 verify_receipt(Network(text), bytes(altered))
 
+    def test_delayed_receipt(self) -> None:
+        (case,) = load_cases("delayed-receipt")
+        network = Network((DIRECTORY / "delayed-network.toml").read_text())
+        receipt_file = (DIRECTORY / "delayed-receipt.bin").read_bytes()
+        receipt = verify_receipt(network, receipt_file)
+        self.assertEqual(describe_receipt(receipt), case["receipt"])
+        self.assertEqual(network.list_periods(receipt.checkpoint), case["periods"])
+        encoding = encode_checkpoint(case["checkpoint"])
+        self.assertEqual(encoding.hex(), case["encoding"])
+        # The signature covers the first extended table.
+        altered = bytearray(receipt_file)
+        altered[receipt_file.index(encoding) + 1 + 8 + 8 + 4] ^= 1
+        with self.assertRaisesRegex(VerificationError, "signature"):
+            verify_receipt(network, bytes(altered))
+
     def test_work(self) -> None:
         for case in load_cases("work"):
             challenge = bytes.fromhex(case["challenge"])

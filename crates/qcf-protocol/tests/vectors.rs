@@ -181,6 +181,21 @@ fn manifest_receipt_matches() {
     assert_published("manifest-receipt.json", [expected]);
 }
 
+/// The two files are of a local cluster whose clocks were stepped by 92 days after the send's acceptance.
+#[test]
+fn delayed_checkpoint_matches() {
+    let text = fs::read_to_string(get_path("delayed-network.toml")).unwrap();
+    let file = ReceiptFile::decode(&fs::read(get_path("delayed-receipt.bin")).unwrap()).unwrap();
+    let (network, checkpoint) = (Network::parse(&text).unwrap(), file.proof.checkpoint.clone());
+    let expected = json!({
+        "checkpoint": checkpoint,
+        "encoding": hex::encode(encode(&checkpoint)),
+        "periods": checkpoint.header.list_periods(network.get_schedule()),
+        "receipt": describe_receipt(&network, file),
+    });
+    assert_published("delayed-receipt.json", [expected]);
+}
+
 fn describe_receipt(network: &Network, file: ReceiptFile) -> serde_json::Value {
     let (log, position) = (file.proof.log, file.proof.position);
     let receipt = file.verify(network).unwrap();

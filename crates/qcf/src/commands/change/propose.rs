@@ -7,7 +7,7 @@ use clap::Args;
 use qcf_ceremony::{
     ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, MAX_PROPOSAL_LIFETIME, SignedDescriptor,
 };
-use qcf_protocol::{Descriptor, Network, Parameters, RelayEntry, SlotSettings};
+use qcf_protocol::{Descriptor, Header, Network, Parameters, RelayEntry, SlotSettings};
 
 use super::{ConnectionArguments, describe_change};
 use crate::{
@@ -70,8 +70,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let _progress = Progress::start("Reading the current configuration");
     let checkpoint = block_on(async { Ok(operation.get_fresh_checkpoint().await?) })?;
     let network = checkpoint.get_network();
-    let file =
-        arguments.build_file(network, checkpoint.get_time_ms(), new_servers).or_bad_input()?;
+    let header = checkpoint.get_mailbox_heads().checkpoint.get_header();
+    let file = arguments.build_file(network, header, new_servers).or_bad_input()?;
     file.save(&arguments.output)?;
     describe_change(&file, network)
 }
@@ -80,10 +80,10 @@ impl Arguments {
     fn build_file(
         &self,
         network: &Network,
-        time_ms: u64,
+        header: &Header,
         new_servers: Vec<SignedDescriptor>,
     ) -> Result<ChangeFile> {
-        let retained_periods = network.get_schedule().get_retained_periods(time_ms);
+        let time_ms = header.time_ms;
         let current = &network.get_config().parameters;
         let mut parameters = current.clone();
         let schedule = network.get_schedule();
@@ -103,7 +103,7 @@ impl Arguments {
         }
         let descriptors = self.edit_roster(network, &new_servers)?;
         ensure!(descriptors.is_some() || parameters != *current, "the options change nothing");
-        remove_expired_layouts(&mut parameters, *retained_periods.start());
+        remove_expired_layouts(&mut parameters, header.get_first_period(schedule));
         let expiry_ms = time_ms + 1000 * self.lifetime_s;
         let file = ChangeFile::propose(network, expiry_ms, parameters, descriptors, new_servers)?;
         file.get_proposal().check_time(network, time_ms)?;
