@@ -9,7 +9,10 @@ mod tests;
 
 use std::ops::Range;
 
-use qcf_protocol::constants::{MAX_NOTE_SIZE, MAX_SLOT_S};
+use qcf_protocol::{
+    constants::{MAX_NOTE_SIZE, MAX_SLOT_S},
+    mixing::get_threshold,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
@@ -35,10 +38,12 @@ const STORM_PHONE_COUNT: f64 = 300_000.0;
 const REFERENCE_PHONE_COUNT: f64 = 1_000.0;
 /// Fetches and registrations stop this long before an outage, so that none of them has to fail.
 const OUTAGE_MARGIN_S: u64 = 5;
-const RAMP_STEP_S: u64 = 5;
-const RAMP_RATES: [f64; 12] = [5e2, 1e3, 2e3, 4e3, 6e3, 8e3, 10e3, 12e3, 14e3, 16e3, 18e3, 20e3];
+/// A step, and the limit of its deliveries, last this long for each hop and for the decryption. A full
+/// batch of a short slot is expected to take 2 s for each.
+const RAMP_HOP_S: u64 = 3;
+const RAMP_RATES: [f64; 7] = [500.0, 1000.0, 1500.0, 2000.0, 3000.0, 4000.0, 5000.0];
 const RAMP_OVERLOAD_S: u64 = 10;
-const RAMP_RECOVERY_S: u64 = 20;
+const RAMP_RECOVERY_STEP_COUNT: u64 = 3;
 /// 45,000 sends in a slot.
 const HOT_SPOT_RATE: f64 = 75.0;
 /// What 8 cores buy at the default price.
@@ -67,7 +72,7 @@ pub enum Profile {
     LeaderCrash,
     /// The peak under random faults of every kind
     Chaos,
-    /// Sends rise until p99 passes 1.5 s, then double, then return to 500 a second
+    /// Sends rise until mixing falls behind, then double, then return to 500 a second
     Ramp,
     /// 100 registrations and 500 sends a second for 60 s; 13 servers forge or delay their shares
     Onboarding,
@@ -310,16 +315,18 @@ impl Generator {
     }
 
     fn add_ramp(&mut self) {
+        let step_s = RAMP_HOP_S * (get_threshold(self.trace.header.nodes) as u64 + 1);
         self.trace.header.ramp = Some(Ramp {
-            step_s: RAMP_STEP_S,
-            p99_limit_ms: 1_500,
+            step_s,
+            p99_limit_ms: step_s * 1000,
             overload_s: RAMP_OVERLOAD_S,
             recovery_rate: SEND_RATE * self.scale,
         });
         let overload = (2.0 * RAMP_RATES[RAMP_RATES.len() - 1], RAMP_OVERLOAD_S);
-        let steps = RAMP_RATES.map(|rate| (rate, RAMP_STEP_S));
+        let steps = RAMP_RATES.map(|rate| (rate, step_s));
         let mut start_s = 0;
-        for (rate, duration_s) in steps.into_iter().chain([overload, (SEND_RATE, RAMP_RECOVERY_S)])
+        for (rate, duration_s) in
+            steps.into_iter().chain([overload, (SEND_RATE, RAMP_RECOVERY_STEP_COUNT * step_s)])
         {
             self.add_sends(start_s..start_s + duration_s, rate);
             start_s += duration_s;
