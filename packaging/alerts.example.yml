@@ -99,6 +99,30 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The last cover record was not saved. Check the relays with qcf status." }
 
+      # These four stay silent in a network whose servers do not mix.
+      - alert: QcfBatchLate
+        expr: qcf_mixing_oldest_batch_age_ms > 30 * 60 * 1000
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A batch closed over 30 minutes ago and is not delivered. Run qcf status." }
+
+      - alert: QcfMixingKeyOld
+        expr: qcf_mixing_key_age_ms > 3 * 3600 * 1000
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The servers have generated no mixing key for three hours." }
+
+      - alert: QcfMixingKeyMissing
+        expr: qcf_mixing_envelopes unless qcf_mixing_key_age_ms
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "The servers have no mixing key, so every send is refused." }
+
+      - alert: QcfInvalidProof
+        expr: qcf_mixing_invalid_proofs_total > 0
+        labels: { severity: page }
+        annotations: { summary: "A server has signed an invalid proof. mixing.faults in /status names it." }
+
       # A registration lasts five to six periods. Prometheus must retain data for that long.
       - alert: QcfTooFewUsersPerMailbox
         expr: increase(qcf_registrations_total[180d]) / qcf_mailbox_count < 900

@@ -89,6 +89,7 @@ fn check_response(response: Response) {
         }
         Response::Mixing(response) => match *response {
             MixingResponse::Terms(terms) => _ = terms.verify(&NETWORK, &Nonce([0; 32])),
+            MixingResponse::Report(_) => {}
             MixingResponse::Accepted(Acceptance { state, .. })
             | MixingResponse::Manifests(ManifestRange { state, .. }) => {
                 _ = state.verify(CHECKPOINT.clone())

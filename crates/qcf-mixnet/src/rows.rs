@@ -122,6 +122,16 @@ impl RowList {
         self.bytes.chunks(SLICE_SIZE).nth(slice_index as usize)
     }
 
+    /// Returns the item of [`Self::get_slice_digests`] for a slice with these bytes.
+    pub fn hash_slice(bytes: &[u8]) -> Digest {
+        hash_slice(bytes)
+    }
+
+    /// Returns the digest of the list with these slices.
+    pub fn hash_slice_digests(slice_digests: &[Digest]) -> Digest {
+        hash_slice_digests(slice_digests)
+    }
+
     pub fn decode(&self) -> Result<DecodedRows> {
         let points = decode_all(self.bytes.as_chunks().0, decode_point)?;
         Ok(DecodedRows { digest: self.digest, points })

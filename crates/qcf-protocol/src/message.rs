@@ -114,7 +114,9 @@ impl Request {
     pub fn is_send(&self) -> bool {
         match self {
             Self::Fresh(_, query) => query.0.is_empty(),
-            Self::Mixing(request) => !matches!(**request, MixingRequest::FindManifests { .. }),
+            Self::Mixing(request) => {
+                matches!(**request, MixingRequest::Terms(_) | MixingRequest::Submit(_))
+            }
             request => matches!(request, Self::Submit(_)),
         }
     }

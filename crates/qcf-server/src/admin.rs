@@ -60,7 +60,7 @@ pub async fn serve(
             wire_version: WIRE_VERSION,
             peers_of_other_version: peers.count_version_mismatches(),
             replica: replica.get_status(),
-            tip: replica.get_tip().map(|tip| describe_tip(&tip)),
+            tip: replica.get_tip().map(|tip| describe_tip(&replica, &tip)),
             registrations_total: registrar.get_registration_count(),
             mail: registrar.get_mail_statistics(),
             is_cover_failing: is_cover_failing.load(Relaxed),
@@ -70,7 +70,7 @@ pub async fn serve(
     qcf_channel::admin::serve(listener, "qcf", get_status).await
 }
 
-fn describe_tip(tip: &Tip) -> TipStatus {
+fn describe_tip(replica: &ReplicaHandle, tip: &Tip) -> TipStatus {
     let (config, agreed_ms) = (tip.network.get_config(), tip.checkpoint.header.time_ms);
     let period = tip.network.get_schedule().get_period(agreed_ms);
     let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
@@ -80,6 +80,6 @@ fn describe_tip(tip: &Tip) -> TipStatus {
         period,
         mailbox_count: 1 << config.parameters.get_layout(period).mailbox_bits,
         checkpoint_age_ms: local_ms as i64 - agreed_ms as i64,
-        mixing: tip.get_mixing_status(),
+        mixing: replica.get_mixing_status(tip),
     }
 }

@@ -62,10 +62,26 @@ pub trait Hooks: Send + Sync + 'static {
         true
     }
 
+    /// Returns whether the server signs and sends this kind of invalid value when it mixes.
+    fn has_mixing_fault(&self, _fault: MixingFault) -> bool {
+        false
+    }
+
     /// Returns whether the server, as leader, proposes nonce roots.
     fn admits_nonces(&self) -> bool {
         true
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MixingFault {
+    /// The output is right, and the proof is for another hop.
+    InvalidHop,
+    /// A copy of the first row replaces the last one.
+    RepeatedRow,
+    InvalidShares,
+    InvalidPlaintexts,
+    InvalidCheckShares,
 }
 
 /// The server as shipped.

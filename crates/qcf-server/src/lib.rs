@@ -14,7 +14,7 @@ mod service;
 mod transition_fetcher;
 
 #[cfg(feature = "fault-injection")]
-pub use hooks::{Hooks, NoHooks};
+pub use hooks::{Hooks, MixingFault, NoHooks};
 #[cfg(feature = "fault-injection")]
 pub use ledger::{Executed, Executor, InitialLogs, Ledger, MixingState, execute_block, hash_group};
 pub use process::run;

@@ -26,7 +26,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::oneshot;
 
 use crate::{
-    byzantine::{Attack, ProposalParent},
+    byzantine::{Attack, ServerHooks},
     client_runtime::ClientRuntime,
     clients::Clients,
     connection::STEP,
@@ -92,7 +92,7 @@ pub struct Server {
     clock_offset_ms: Arc<AtomicI64>,
     /// The error of each run that ended with one.
     pub errors: Vec<anyhow::Error>,
-    pub proposal_parent: Arc<ProposalParent>,
+    pub hooks: Arc<ServerHooks>,
     /// When the server published each new tip.
     pub commit_times_ms: Vec<u64>,
     process: Option<Process>,
@@ -190,7 +190,7 @@ impl Cluster {
             round_trip: Duration::from_millis(100),
             clock_offset_ms: Arc::default(),
             errors: Vec::new(),
-            proposal_parent: Arc::default(),
+            hooks: Arc::default(),
             commit_times_ms: Vec::new(),
             process: None,
         };
@@ -290,7 +290,7 @@ impl Cluster {
         };
         self.start_count += 1;
         let inner = self.context.child("server").with_attribute("start", self.start_count);
-        let hooks = self.servers[server].proposal_parent.clone();
+        let hooks = self.servers[server].hooks.clone();
         let (handle_sender, handle) = oneshot::channel();
         let task = ServerContext::new(inner, disk.votes.clone(), machine.clone()).spawn(
             |context| async move {

@@ -20,6 +20,7 @@ mod hedged_call;
 mod manifests;
 mod mix;
 mod mix_health;
+mod mixing_health;
 mod operation;
 mod outcome;
 mod picker;
@@ -50,6 +51,7 @@ pub use self::{
     manifests::Resolution,
     mix::{Collection, MixError, UploadError, pad_preparation_time},
     mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
+    mixing_health::{BatchHealth, FaultyServer, MixingHealth},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
     outcome::{Outcome, Refusal, UnknownCause},
     read::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},

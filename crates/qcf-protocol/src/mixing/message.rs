@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_mixnet::EncryptionKey;
 
 use super::{
-    Acceptance, BatchId, EnvelopeSubmission, KeyAnnouncement, MixingError, MixingProof, SlotKey,
-    VerifiedMixingView,
+    Acceptance, BatchId, EnvelopeSubmission, KeyAnnouncement, MixingError, MixingProof,
+    MixingReport, SlotKey, VerifiedMixingView,
 };
 use crate::{
     Checkpoint, HeadProof, Network, Nonce, NonceProof, VerifiedCheckpoint, VerifyError,
@@ -24,6 +24,8 @@ pub enum MixingRequest {
     /// Asks where the manifests of the batches `first..=last` of one slot are. Answered at once with
     /// [`MixingResponse::Manifests`].
     FindManifests { first: BatchId, last: BatchId },
+    /// Answered at once with [`MixingResponse::Report`], by a server whose latest epoch is this one.
+    Report(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +33,7 @@ pub enum MixingResponse {
     Terms(SendTerms),
     Accepted(Acceptance),
     Manifests(ManifestRange),
+    Report(MixingReport),
 }
 
 /// What a sender needs to create an envelope. It is the same for every recipient.

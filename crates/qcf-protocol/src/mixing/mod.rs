@@ -9,6 +9,7 @@ mod manifest_reader;
 mod message;
 mod receipt;
 mod sent_submission;
+mod report;
 mod slot;
 mod state;
 mod tables;
@@ -26,6 +27,7 @@ pub use message::{ManifestRange, MixingRequest, MixingResponse, SendTerms, Verif
 pub use qcf_mixnet::SealingSecret;
 pub use receipt::{ManifestProof, OpenedEnvelope};
 pub use sent_submission::{ManifestMatch, SentSubmission};
+pub use report::{BatchProgress, BatchStage, MixingReport, ProofKind};
 pub use slot::{BatchId, MixingSlot, compute_cover_count};
 pub use state::{KeyAnnouncement, MixingProof, MixingView, VerifiedMixingView};
 pub use tables::{Retention, TableKind, get_manifest_log};

@@ -16,7 +16,7 @@ use super::{
     State, Status,
     consensus::candidate::Candidate,
     freshness::attester::AttestationReply,
-    mixing::BlobStore,
+    mixing::{BlobStore, FaultLog},
     pending::{mempool::OutcomeReply, nonces::NonceReply},
     status::StatusTimer,
     storage::disk::{omit_damaged, read_page},
@@ -43,6 +43,7 @@ pub struct ReplicaHandle {
     pub(super) status_timer: Arc<StatusTimer>,
     pub(super) store: Arc<Store>,
     pub(super) blobs: Arc<BlobStore>,
+    pub(super) mixing_faults: Arc<parking_lot::Mutex<FaultLog>>,
     /// Ends the process after a read has failed other than by damage. It is full only if it holds
     /// such an error already.
     pub(super) storage_errors: mpsc::Sender<qcf_store::Error>,

@@ -67,7 +67,7 @@ use self::{
         HandoverRefresh, epoch::Epoch, epoch_end::UnfinishedEpoch, handover::HandoverTracker,
         key_reload::KeyReload,
     },
-    mixing::{BlobStore, Environment, JobQuery, QUERY_QUEUE_CAPACITY, run_mixer},
+    mixing::{BlobStore, Environment, MixerInput, QUERY_QUEUE_CAPACITY, run_mixer},
     mode::{Mode, ModeConditions},
     peers::{Peers, admission::Admission, jobs::Checked},
     pending::{
@@ -145,7 +145,7 @@ pub struct Replica<E: Runtime> {
     status_sender: watch::Sender<Status>,
     tip_sender: watch::Sender<Option<Arc<Tip>>>,
     /// These two are for the mixer.
-    job_queries: mpsc::Sender<JobQuery>,
+    mixer_inputs: mpsc::Sender<MixerInput>,
     connected_peers: watch::Sender<Vec<PeerKey>>,
 
     // The state that several components read.
@@ -260,7 +260,7 @@ impl<E: Runtime> Replica<E> {
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
         let (storage_errors, mut error_receiver) = mpsc::channel(1);
         let (commits, commit_receiver) = mpsc::channel(COMMIT_QUEUE_CAPACITY);
-        let (job_queries, job_receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
+        let (mixer_inputs, mixer_receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
         let ((tip_sender, tip), (status_sender, status)) =
             (watch::channel(None), watch::channel(Status::default()));
         let time = read_time(&context, &wall_clock, timeouts);
@@ -277,6 +277,7 @@ impl<E: Runtime> Replica<E> {
                 status_timer: Arc::new(StatusTimer::new(&context)),
                 store: disk.store.clone(),
                 blobs: Arc::new(BlobStore::new(&data_directory)),
+                mixing_faults: Arc::default(),
                 storage_errors,
                 round_trip: timeouts.round_trip,
             },
@@ -305,7 +306,7 @@ impl<E: Runtime> Replica<E> {
             clock_monitor: ClockMonitor::default(),
             handover: HandoverTracker::new(Nonce(context.random())),
             tip_sender: tip_sender.clone(),
-            job_queries,
+            mixer_inputs,
             connected_peers: watch::Sender::default(),
             block_writer,
             journal_probe: JournalProbe::start(&context),
@@ -340,7 +341,7 @@ impl<E: Runtime> Replica<E> {
             .child("scrub")
             .spawn(|context| run_scrub(context, disk, unchecked_heads));
         replica.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
-        replica.start_mixer(job_receiver);
+        replica.start_mixer(mixer_receiver);
         if replica.disk.quarantine.exists()? {
             let (quarantine, handle) = (replica.disk.quarantine.clone(), replica.get_handle());
             let context = replica.context.child("quarantine");
@@ -439,11 +440,14 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    fn start_mixer(&mut self, queries: mpsc::Receiver<JobQuery>) {
+    fn start_mixer(&mut self, inputs: mpsc::Receiver<MixerInput>) {
         let (handle, peers, keys) = (self.get_handle(), self.peers.clone(), self.keys.clone());
-        let connected_peers = self.connected_peers.subscribe();
+        let (connected_peers, hooks) = (self.connected_peers.subscribe(), self.hooks.clone());
         let task = self.context.child("mixer").spawn(|context| {
-            run_mixer(Environment::new(context, handle, peers, keys, connected_peers), queries)
+            run_mixer(
+                Environment::new(context, handle, peers, keys, connected_peers, hooks),
+                inputs,
+            )
         });
         self.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
     }

@@ -115,6 +115,13 @@ impl Service {
             MixingRequest::FindManifests { first, last } => {
                 MixingResponse::Manifests(self.replica.find_manifests(first, last)?)
             }
+            MixingRequest::Report(epoch) => {
+                // The report names servers by their index in that epoch.
+                let tip = self.replica.get_serving_tip()?;
+                let report = self.replica.create_mixing_report(&tip);
+                let report = report.filter(|_| tip.network.get_config().epoch == epoch);
+                MixingResponse::Report(report.ok_or(Rejection::Unavailable)?)
+            }
         })
     }
 

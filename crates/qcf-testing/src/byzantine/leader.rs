@@ -49,7 +49,7 @@ impl TwinLeader {
     fn prepare_twin(&mut self, cluster: &mut Cluster, leader: usize, header: Header) -> Option<()> {
         let round = (header.epoch, header.view);
         let is_new = std::mem::replace(&mut self.last_round, round) != round;
-        let parent = cluster.servers[leader].proposal_parent.0.lock().clone();
+        let parent = cluster.servers[leader].hooks.proposal_parent.lock().clone();
         let parent = parent.filter(|parent| is_new && parent.digest == header.parent)?;
         let mut draft = BlockDraft::new(cluster, parent, &header);
         draft.parent_header =

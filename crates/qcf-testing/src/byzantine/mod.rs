@@ -20,7 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, votes::encode_vote};
 use qcf_protocol::{Checkpoint, VoteSubject};
-use qcf_server::{Hooks, Ledger};
+use qcf_server::{Hooks, Ledger, MixingFault};
 
 pub use self::{
     delay::RandomDelays,
@@ -51,13 +51,26 @@ pub trait Attack {
     }
 }
 
-/// The state on which a server last built a block.
 #[derive(Default)]
-pub struct ProposalParent(Mutex<Option<Arc<Ledger>>>);
+pub struct ServerHooks {
+    /// The state on which the server last built a block.
+    proposal_parent: Mutex<Option<Arc<Ledger>>>,
+    mixing_fault: Mutex<Option<MixingFault>>,
+}
 
-impl Hooks for ProposalParent {
+impl Hooks for ServerHooks {
     fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
-        *self.0.lock() = Some(parent.clone());
+        *self.proposal_parent.lock() = Some(parent.clone());
+    }
+
+    fn has_mixing_fault(&self, fault: MixingFault) -> bool {
+        *self.mixing_fault.lock() == Some(fault)
+    }
+}
+
+impl Attack for MixingFault {
+    fn run_step(&mut self, cluster: &mut Cluster, server: usize) {
+        *cluster.servers[server].hooks.mixing_fault.lock() = Some(*self);
     }
 }
 

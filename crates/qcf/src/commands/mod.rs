@@ -23,6 +23,7 @@ mod relay;
 #[cfg(feature = "operator")]
 pub mod server;
 mod status;
+mod status_mixing;
 
 use clap::Subcommand;
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use qcf_client::core::{
-    Core, MixHealth, MixState, NetworkHealth, ProbeOutcome, RouteReport, ServerHealth,
-    list_probe_slots,
+    Core, MixHealth, MixState, MixingHealth, NetworkHealth, ProbeOutcome, RouteReport,
+    ServerHealth, list_probe_slots,
 };
 use qcf_client::transport::{RelayHealth, RelayState};
 use serde::Serialize;
 
-use super::client::context::ClientArguments;
+use super::{client::context::ClientArguments, status_mixing::describe_mixing};
 use crate::{
     describe::describe_health,
     outcome::{CommandResult, Exit, Report},
@@ -38,6 +38,8 @@ struct Status {
     #[serde(flatten)]
     health: NetworkHealth,
     relays: Vec<RelayHealth>,
+    /// `None` if the servers do not mix, or too few report on it.
+    mixing: Option<MixingHealth>,
     #[serde(flatten)]
     routes: Option<RouteReport>,
 }
@@ -49,6 +51,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let health = block_on(async { Ok(core.check_health(probe_timeout).await) })?;
     progress.set_message("Asking every active server for the receipt of a test record");
     let health = block_on(async { Ok(core.check_receipts(health, probe_timeout).await) })?;
+    let mixing = block_on(async { Ok(core.check_mixing(&health, probe_timeout).await) })?;
     let relays = block_on(async { Ok(core.check_relays().await) })?;
 
     let heading = ["SERVER", "NAME", "STATE", "HEIGHT", "LATENCY", ""].map(String::from).into();
@@ -60,7 +63,13 @@ pub fn run(arguments: Arguments) -> CommandResult {
         format_table(&rows),
         describe_health(&health)
     );
-    text += &format!("\n\n{}", describe_mixes(&health.mixes));
+    let has_server_mixing = core.get_network().get_config().parameters.has_server_mixing;
+    if has_server_mixing {
+        text += &format!("\n\n{}", describe_mixing(mixing.as_ref(), &health.servers));
+    }
+    if !has_server_mixing || !health.mixes.is_empty() {
+        text += &format!("\n\n{}", describe_mixes(&health.mixes));
+    }
     let has_quorum = health.tolerated_failures.is_some();
     if has_quorum {
         text += &block_on(async { Ok(describe_removed_mixes(&core, &health.mixes).await) })?;
@@ -73,7 +82,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let mut probes = routes.iter().flat_map(|routes| &routes.probes);
     let is_healthy = has_quorum && probes.all(|probe| probe.outcome == ProbeOutcome::Saved);
     let exit = if is_healthy { Exit::Done } else { Exit::Failed };
-    Ok(Report::new(Status { health, relays, routes }, text).with_exit(exit))
+    Ok(Report::new(Status { health, relays, mixing, routes }, text).with_exit(exit))
 }
 
 async fn probe_routes(core: &Core, progress: &Progress) -> Result<RouteReport> {

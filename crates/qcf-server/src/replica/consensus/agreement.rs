@@ -15,6 +15,7 @@ use super::{
 use crate::ledger::Executed;
 use crate::replica::{
     Completion, Replica, Tip,
+    mixing::MixerInput,
     peers::{
         costs,
         messages::{PendingMessage, ProposalMessage, QueryKind, RecoveryMessage, encode_message},
@@ -218,6 +219,15 @@ impl<E: Runtime> Replica<E> {
             && ledger.epoch == self.epoch.number
         {
             engine.set_penalties(ledger.get_penalties());
+        }
+        // The mixer only observes them, so it may miss some.
+        for block in blocks.iter().map(|executed| &executed.block) {
+            for transaction in
+                block.body.transactions.iter().filter(|it| it.list_envelopes().is_empty())
+            {
+                let input = MixerInput::Committed(block.header.epoch, transaction.clone());
+                _ = self.mixer_inputs.try_send(input);
+            }
         }
         let unsaved =
             blocks.iter().filter(|executed| !self.chain.is_saved(&executed.ledger.digest));

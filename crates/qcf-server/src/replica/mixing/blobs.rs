@@ -20,6 +20,8 @@ use crate::{ledger::MixingState, replica::storage::disk::omit_damaged};
 
 /// At 1 Gbit/s, a part delays a vote on its connection by 1 ms.
 pub const BLOB_PART_SIZE: usize = 128 << 10;
+/// Beyond the end of any blob. The digests of 512 slices fit one part.
+pub const SLICE_DIGESTS_OFFSET: u64 = 1 << 40;
 const DIRECTORY_NAME: &str = "mixing";
 /// Followed by the hop and the digest, in Borsh and hexadecimal. The content is the rows.
 const OUTPUT_PREFIX: &str = "output-v1-";
@@ -27,23 +29,28 @@ const OUTPUT_PREFIX: &str = "output-v1-";
 /// The blob is offered until every clone is dropped.
 pub type OfferedBlob = Arc<Bytes>;
 
+/// Lends the bytes of a row list or a proof to [`Bytes`].
+pub struct BytesOwner<T>(pub T, pub fn(&T) -> &[u8]);
+
+#[derive(Default)]
 pub struct BlobStore {
     path: PathBuf,
     directory: OnceLock<Directory>,
     /// The hop that produced each file.
     outputs: Mutex<BTreeMap<Digest, HopId>>,
     offered: Mutex<BTreeMap<Digest, Weak<Bytes>>>,
+    /// Those of each output that is offered or saved, concatenated.
+    slice_digests: Mutex<BTreeMap<Digest, Vec<u8>>>,
     /// Held while a file is written or checked. Faulty authors can make two jobs save the same output.
     file_lock: Mutex<()>,
 }
 
 impl BlobStore {
     pub fn new(data_directory: &Path) -> Self {
-        let (directory, outputs, offered, file_lock) = Default::default();
-        Self { path: data_directory.join(DIRECTORY_NAME), directory, outputs, offered, file_lock }
+        Self { path: data_directory.join(DIRECTORY_NAME), ..Self::default() }
     }
 
-    /// Creates the directory if needed, and finds the outputs in it.
+    /// Creates the directory if needed, and checks the outputs in it.
     pub fn open(&self) -> Result<()> {
         let directory = Directory::open(&self.path, &[OUTPUT_PREFIX])?;
         let parse_name = |name: &String| {
@@ -52,8 +59,15 @@ impl BlobStore {
         let outputs: Vec<(HopId, Digest)> =
             Vec::from_iter(directory.list_names()?.iter().filter_map(parse_name));
         self.directory.get_or_init(|| directory);
-        self.outputs.lock().extend(outputs.into_iter().map(|(hop, digest)| (digest, hop)));
-        Ok(())
+        self.outputs.lock().extend(outputs.iter().map(|&(hop, digest)| (digest, hop)));
+        outputs.iter().try_for_each(|(_, digest)| self.load_output(digest).map(drop))
+    }
+
+    pub fn offer_rows(&self, rows: &RowList) -> OfferedBlob {
+        let bytes = Bytes::from_owner(BytesOwner(rows.clone(), RowList::as_bytes));
+        let blob = self.offer_blob(rows.get_digest(), bytes);
+        self.add_slice_digests(rows);
+        blob
     }
 
     pub fn offer_blob(&self, digest: Digest, bytes: Bytes) -> OfferedBlob {
@@ -72,6 +86,7 @@ impl BlobStore {
         let hop = hop.max(known_hop.unwrap_or(hop));
         self.get_directory().replace_files(&[&format_name(&hop, &digest)], output.as_bytes())?;
         self.outputs.lock().insert(digest, hop);
+        self.add_slice_digests(output);
         known_hop
             .filter(|earlier| *earlier != hop)
             .map_or(Ok(()), |earlier| self.remove_files(&[format_name(&earlier, &digest)]))
@@ -89,11 +104,15 @@ impl BlobStore {
             tracing::warn!(name, "a hop's output is damaged; fetching it from a peer");
             self.get_directory().remove_file(&name)?;
         }
-        Ok(output)
+        Ok(output.inspect(|output| self.add_slice_digests(output)))
     }
 
     /// Accepts any arguments. The bytes of a file are not verified.
     pub fn read_part(&self, digest: &Digest, offset: u64) -> Result<Option<Vec<u8>>> {
+        if offset == SLICE_DIGESTS_OFFSET {
+            let bytes = self.slice_digests.lock().get(digest).cloned();
+            return Ok(bytes.filter(|_| self.has_blob(digest)));
+        }
         let get_range = |size: u64| {
             offset.min(size) as usize
                 ..size.min(offset.saturating_add(BLOB_PART_SIZE as u64)) as usize
@@ -133,12 +152,33 @@ impl BlobStore {
         names.iter().try_for_each(|name| self.get_directory().remove_file(name))
     }
 
+    /// Also forgets those of the outputs that are gone.
+    fn add_slice_digests(&self, rows: &RowList) {
+        let mut lists = self.slice_digests.lock();
+        lists.retain(|digest, _| self.has_blob(digest));
+        lists.insert(
+            rows.get_digest(),
+            rows.get_slice_digests().iter().flat_map(|it| it.0).collect(),
+        );
+    }
+
+    fn has_blob(&self, digest: &Digest) -> bool {
+        let is_offered = self.offered.lock().get(digest).is_some_and(|it| it.strong_count() > 0);
+        is_offered || self.outputs.lock().contains_key(digest)
+    }
+
     fn find_name(&self, digest: &Digest) -> Option<String> {
         self.outputs.lock().get(digest).map(|hop| format_name(hop, digest))
     }
 
     fn get_directory(&self) -> &Directory {
         self.directory.get().expect("the mixer opens the directory first")
+    }
+}
+
+impl<T> AsRef<[u8]> for BytesOwner<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.1(&self.0)
     }
 }
 

@@ -1,17 +1,24 @@
 //! What all of the mixer's work shares: the clock, the workers, the peers and the replica.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use qcf_consensus::{PeerKey, Runtime};
-use qcf_protocol::mixing::Transaction;
+use qcf_mixnet::DecodedRows;
+use qcf_protocol::{
+    Network, ServerIndex, Signers,
+    mixing::{BatchId, Transaction},
+};
 use rand::{SeedableRng, rngs::StdRng};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use super::{
-    turns::TimeoutEstimator,
+    download::WINDOW_PART_COUNT,
+    evidence::{Evidence, SignedClaim},
+    turns::{Penalties, TimeoutEstimator},
     workers::{Priority, WorkerQueue},
 };
+use crate::hooks::Hooks;
 use crate::replica::{
     KeySource, ReplicaHandle, Tip,
     peers::Peers,
@@ -30,7 +37,26 @@ pub struct Environment<E: Runtime> {
     /// The members that the replica has heard recently.
     pub(super) connected_peers: watch::Receiver<Vec<PeerKey>>,
     pub(super) timeouts: Mutex<TimeoutEstimator>,
+    pub(super) penalties: Mutex<RolePenalties>,
+    /// The latest plaintexts that each combiner has claimed for a slice that is not yet committed.
+    pub(super) combinations: Mutex<BTreeMap<(BatchId, u32, ServerIndex), SignedClaim>>,
+    /// The output that this server has last made or verified for each batch, which the next hop is likely
+    /// to read.
+    pub(super) decoded_outputs: Mutex<BTreeMap<BatchId, Arc<DecodedRows>>>,
+    pub(super) hooks: Arc<dyn Hooks>,
+    download_windows: Mutex<BTreeMap<PeerKey, Arc<Semaphore>>>,
     workers: WorkerQueue,
+}
+
+#[derive(Default)]
+pub struct RolePenalties {
+    /// The epoch whose indexes they hold.
+    pub epoch: u64,
+    /// These follow from the committed hops, so the servers mostly agree on them.
+    pub authors: Penalties,
+    pub combiners: Penalties,
+    /// Attesters and share holders that this server has waited for.
+    pub responders: Penalties,
 }
 
 impl<E: Runtime> Environment<E> {
@@ -48,6 +74,7 @@ impl<E: Runtime> Environment<E> {
         peers: Arc<Peers>,
         keys: Arc<dyn KeySource>,
         connected_peers: watch::Receiver<Vec<PeerKey>>,
+        hooks: Arc<dyn Hooks>,
     ) -> Self {
         let timeouts = Mutex::new(TimeoutEstimator::new(to_ms(replica.get_round_trip())));
         Self {
@@ -57,8 +84,32 @@ impl<E: Runtime> Environment<E> {
             keys,
             connected_peers,
             timeouts,
+            hooks,
+            penalties: Mutex::default(),
+            combinations: Mutex::default(),
+            decoded_outputs: Mutex::default(),
+            download_windows: Mutex::default(),
             workers: WorkerQueue::default(),
         }
+    }
+
+    /// Includes `own_index`.
+    pub(super) fn list_connected_servers(
+        &self,
+        network: &Network,
+        own_index: ServerIndex,
+    ) -> Signers {
+        let (roster, peers) = (&network.get_config().roster, self.connected_peers.borrow());
+        peers.iter().filter_map(|peer| roster.find_index(peer)).chain([own_index]).collect()
+    }
+
+    pub(super) fn get_download_window(&self, peer: PeerKey) -> Arc<Semaphore> {
+        let create_window = || Arc::new(Semaphore::new(WINDOW_PART_COUNT));
+        self.download_windows.lock().entry(peer).or_insert_with(create_window).clone()
+    }
+
+    pub(super) fn report_evidence(&self, network: &Network, evidence: Evidence) {
+        self.replica.mixing_faults.lock().add_evidence(network, evidence);
     }
 
     pub(super) fn get_now_ms(&self) -> u64 {

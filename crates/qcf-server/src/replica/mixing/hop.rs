@@ -4,9 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::FutureExt;
 use qcf_consensus::Runtime;
 use qcf_crypto::multisig::Signature;
-use qcf_mixnet::{DecodedRows, HopContext, Row, RowList, Shuffle, ShuffleProof, ShuffleSecret};
+use qcf_mixnet::{
+    DecodedRows, HopContext, ROW_SIZE, Row, RowList, Shuffle, ShuffleProof, ShuffleSecret,
+};
 use qcf_protocol::{
     ServerIndex,
     mailbox::split_into_pages,
@@ -18,10 +21,15 @@ use qcf_protocol::{
 
 use super::{
     JobRequest, JobResult,
+    blobs::{BytesOwner, OfferedBlob},
+    evidence::Evidence,
     jobs::JobOutput,
-    step::{BytesOwner, Step},
+    step::Step,
 };
-use crate::replica::{storage::disk::omit_damaged, time::RoundTrips};
+use crate::{
+    hooks::MixingFault,
+    replica::{storage::disk::omit_damaged, time::RoundTrips},
+};
 
 /// The prices of one row on the meter.
 const DECODING_COST: Duration = Duration::from_micros(50);
@@ -30,43 +38,19 @@ const VERIFICATION_COST: Duration = Duration::from_micros(180);
 /// The wait for the repair of damaged envelopes.
 const REPAIR_INTERVAL: RoundTrips = RoundTrips(10.0);
 
+/// This server's shuffle, whose output and proof it offers.
+pub struct OwnHop {
+    hop: SignedHop,
+    output: RowList,
+    _offered_blobs: [OfferedBlob; 2],
+}
+
 impl<E: Runtime> Step<E> {
     /// Returns once a block holds this hop or another server's.
     pub async fn author_hop(&self) -> anyhow::Result<()> {
-        let (input, row_count) = (self.load_input().await?, self.batch.count_rows());
-        let (key, context) =
-            (self.key_set.get_encryption_key().clone(), self.create_hop_context(self.own_index));
-        let input_digest = input.get_digest();
-        // The secret lives for this one call, so it never meets a second input.
-        let shuffle = move |rng: &mut _| {
-            let Shuffle { output, proof, .. } =
-                ShuffleSecret::generate(&key, row_count, rng)?.shuffle(&context, &input, rng)?;
-            anyhow::Ok((output, proof.compute_digest(), proof))
-        };
-        let cost = SHUFFLE_COST * row_count as u32;
-        let (output, proof_digest, proof) =
-            self.environment.compute(self.get_priority(true), cost, shuffle).await??;
-        let (key_number, output_digest) = (self.batch.key_number, output.get_digest());
-        let statement = HopStatement {
-            key_number,
-            hop: self.id,
-            author: self.own_index,
-            input_digest,
-            output_digest,
-            proof_digest,
-        };
-        let hop = statement.sign_as_author(&self.network, &self.roster_keys.signing_key);
-        let blobs = &self.environment.replica.blobs;
-        let _offered_blobs = [
-            blobs.offer_blob(
-                output_digest,
-                Bytes::from_owner(BytesOwner(output.clone(), RowList::as_bytes)),
-            ),
-            blobs.offer_blob(
-                proof_digest,
-                Bytes::from_owner(BytesOwner(proof, ShuffleProof::as_bytes)),
-            ),
-        ];
+        let OwnHop { hop, output, .. } =
+            self.own_hop.get_or_try_init(|| self.shuffle_input()).await?;
+        let (hop, statement) = (*hop, hop.statement);
         let obtain_signature = |server, _| {
             let output = output.clone();
             async move {
@@ -89,8 +73,7 @@ impl<E: Runtime> Step<E> {
                 self.environment.run_blocking(verify).await
             }
         };
-        let signatures =
-            self.collect_values(self.list_servers_from_own(0), obtain_signature).await?;
+        let signatures = self.collect_values(self.list_responders(0), obtain_signature).await?;
         let certificate =
             HopCertificate { hop, attestations: Attestations::aggregate(signatures)? };
         self.environment.submit_until_obsolete(Transaction::Hop(Box::new(certificate))).await
@@ -110,44 +93,97 @@ impl<E: Runtime> Step<E> {
         {
             return Ok(None);
         }
-        let download = async {
-            let Some(output) =
-                self.download_rows(author, statement.output_digest, failure_count).await?
-            else {
-                return Ok(None);
-            };
-            let (peer, size) = (self.get_peer_key(author), ShuffleProof::get_size(row_count));
-            let proof = self
-                .environment
-                .download_blob(peer, statement.proof_digest, size, failure_count)
-                .await;
-            anyhow::Ok(
-                proof.and_then(|bytes| ShuffleProof::from_bytes(bytes).ok()).zip(Some(output)),
+        let download_blob = |digest, size| {
+            self.environment.download_blob(
+                self.get_peer_key(author),
+                digest,
+                0..size as u64,
+                failure_count,
             )
         };
-        let (downloaded, input) = futures::try_join!(download, self.load_input())?;
-        let Some((proof, output)) = downloaded else { return Ok(None) };
-        let (key, context, rows) = (
-            self.key_set.get_encryption_key().clone(),
-            self.create_hop_context(author),
-            output.clone(),
-        );
-        let verify = move |_: &mut _| {
-            let digests = (input.get_digest(), proof.compute_digest());
-            anyhow::ensure!(
-                digests == (statement.input_digest, statement.proof_digest),
-                "the hop names another input or proof"
-            );
-            proof.verify(&key, &context, &input, &rows)?;
-            Ok(())
+        let download = async {
+            let output =
+                download_blob(statement.output_digest, RowList::get_size(row_count)).await?;
+            Some((
+                output,
+                download_blob(statement.proof_digest, ShuffleProof::get_size(row_count)).await?,
+            ))
+        };
+        let (downloaded, input) = futures::try_join!(download.map(Ok), self.load_input())?;
+        let input_digest = input.get_digest();
+        // Bytes that the author has not signed are no evidence against it.
+        let parse = move || {
+            let (output, proof) = downloaded?;
+            let (output, proof) =
+                (RowList::from_bytes(output).ok()?, ShuffleProof::from_bytes(proof).ok()?);
+            ([input_digest, output.get_digest(), proof.compute_digest()]
+                == [statement.input_digest, statement.output_digest, statement.proof_digest])
+            .then_some((output, proof))
+        };
+        let Some((output, proof)) = self.environment.run_blocking(|| Ok(parse())).await? else {
+            return Ok(None);
+        };
+        let (key, context) =
+            (self.key_set.get_encryption_key().clone(), self.create_hop_context(author));
+        let verify = {
+            let (output, proof) = (output.clone(), proof.clone());
+            move |_: &mut _| proof.verify(&key, &context, &input, &output)
         };
         let cost = VERIFICATION_COST * row_count as u32;
-        if let Err(error) = self.environment.compute(self.get_priority(false), cost, verify).await?
-        {
-            self.report_invalid_proof(author, error);
+        let Ok(decoded) = self.environment.compute(self.get_priority(false), cost, verify).await?
+        else {
+            self.environment.report_evidence(&self.network, Evidence::Hop { hop, output, proof });
             return Ok(None);
-        }
+        };
+        self.keep_decoded_output(decoded);
         Ok(Some((JobResult::HopAttested(self.save_and_sign(statement, output).await?), None)))
+    }
+
+    async fn shuffle_input(&self) -> anyhow::Result<OwnHop> {
+        let (input, row_count) = (self.load_input().await?, self.batch.count_rows());
+        let (key, context) =
+            (self.key_set.get_encryption_key().clone(), self.create_hop_context(self.own_index));
+        let input_digest = input.get_digest();
+        let [has_other_hop, has_repeated_row] = [MixingFault::InvalidHop, MixingFault::RepeatedRow]
+            .map(|fault| self.environment.hooks.has_mixing_fault(fault));
+        // The secret lives for this one call, so it never meets a second input.
+        let shuffle = move |rng: &mut _| {
+            let context = HopContext { hop: context.hop + u16::from(has_other_hop), ..context };
+            let mut shuffle =
+                ShuffleSecret::generate(&key, row_count, rng)?.shuffle(&context, &input, rng)?;
+            if has_repeated_row {
+                let bytes = shuffle.output.as_bytes();
+                shuffle.output = RowList::from_bytes(
+                    [&bytes[..bytes.len() - ROW_SIZE], &bytes[..ROW_SIZE]].concat(),
+                )?;
+            }
+            anyhow::Ok((shuffle.proof.compute_digest(), shuffle))
+        };
+        let cost = SHUFFLE_COST * row_count as u32;
+        let (proof_digest, Shuffle { output, proof, decoded_output }) =
+            self.environment.compute(self.get_priority(true), cost, shuffle).await??;
+        self.keep_decoded_output(decoded_output);
+        let statement = HopStatement {
+            key_number: self.batch.key_number,
+            hop: self.id,
+            author: self.own_index,
+            input_digest,
+            output_digest: output.get_digest(),
+            proof_digest,
+        };
+        let (blobs, proof) = (
+            &self.environment.replica.blobs,
+            Bytes::from_owner(BytesOwner(proof, ShuffleProof::as_bytes)),
+        );
+        Ok(OwnHop {
+            hop: statement.sign_as_author(&self.network, &self.roster_keys.signing_key),
+            _offered_blobs: [blobs.offer_rows(&output), blobs.offer_blob(proof_digest, proof)],
+            output,
+        })
+    }
+
+    fn keep_decoded_output(&self, output: DecodedRows) {
+        self.environment.decoded_outputs.lock().insert(self.id.batch, Arc::new(output));
     }
 
     async fn save_and_sign(
@@ -175,6 +211,11 @@ impl<E: Runtime> Step<E> {
         let (priority, cost) =
             (self.get_priority(false), DECODING_COST * self.batch.count_rows() as u32);
         let load = async || {
+            let kept = self.environment.decoded_outputs.lock().get(&self.id.batch).cloned();
+            let digest = self.batch.output.map(|output| output.digest);
+            if let Some(rows) = kept.filter(|rows| Some(rows.get_digest()) == digest) {
+                return Ok(rows);
+            }
             let input = if self.batch.output.is_some() {
                 let rows = self.load_previous_output().await?.clone();
                 self.environment.compute(priority, cost, move |_| rows.decode()).await?

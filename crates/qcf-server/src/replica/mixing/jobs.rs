@@ -1,9 +1,12 @@
 //! The work that a hop's author or a slice's combiner asks of its peers, on both sides.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use qcf_consensus::{PeerKey, Runtime};
 use qcf_crypto::multisig::Signature;
 use qcf_mixnet::CheckShare;
@@ -27,6 +30,8 @@ const QUERY_TIMEOUT: RoundTrips = RoundTrips(20.0);
 const RETRY_INTERVAL: RoundTrips = RoundTrips(2.0);
 /// More peers are asked this many times within the timeout of a turn.
 const HEDGE_COUNT: u64 = 3;
+/// Once most have answered, the others get as long again, and this much more.
+const STRAGGLER_DELAY: RoundTrips = RoundTrips(10.0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JobRequest {
@@ -48,14 +53,17 @@ pub enum JobRequest {
 pub enum JobResult {
     HopAttested(Signature),
     Shares(BlobReference),
-    SliceAttested(Signature, CheckShare),
+    /// The second signature is that of the claim of the share.
+    SliceAttested(Signature, CheckShare, Signature),
 }
 
-/// A Borsh value of a slice's size, by the SHA-256 of its bytes.
+/// A list of shares or of plaintexts, in Borsh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlobReference {
     pub digest: Digest,
     pub size: u32,
+    /// Of the sender's [`SliceClaim`](super::SliceClaim) with that digest.
+    pub signature: Signature,
 }
 
 pub struct JobQuery {
@@ -147,6 +155,16 @@ impl JobTable {
         }
     }
 
+    /// Ends the jobs for the slices `indexes`, and frees their blobs.
+    pub fn remove_slices(&mut self, indexes: &BTreeSet<u32>) {
+        self.0.retain(|key, _| match key {
+            JobKey::Hop { .. } => true,
+            JobKey::Shares { slice_index } | JobKey::Slice { slice_index, .. } => {
+                !indexes.contains(slice_index)
+            }
+        });
+    }
+
     pub fn finish_job(&mut self, peers: &Peers, key: JobKey, output: Option<JobOutput>) {
         let job = self.0.get_mut(&key).expect("a job that was replaced is aborted");
         for (peer, id) in std::mem::take(&mut job.waiters) {
@@ -172,44 +190,54 @@ impl<E: Runtime> Step<E> {
     }
 
     /// Returns the values of f + 1 of `servers`. It asks that many, one more for each that yields `None`,
-    /// and after each part of a timeout as many more as are missing. `obtain_value` also gets the number
-    /// of times that the server has failed.
+    /// and twice as many as are missing whenever some are late. Those that fail or are late are penalized.
+    /// `obtain_value` also gets the number of times that the server has failed.
     pub async fn collect_values<T, F: Future<Output = anyhow::Result<Option<T>>>>(
         &self,
         servers: Vec<ServerIndex>,
         obtain_value: impl Fn(ServerIndex, u32) -> F,
     ) -> anyhow::Result<Vec<(ServerIndex, T)>> {
-        let mut unasked =
-            std::collections::VecDeque::from_iter(servers.into_iter().map(|server| (server, 0)));
+        let (environment, server_count) = (&self.environment, servers.len());
+        let mut unasked = VecDeque::from_iter(servers.into_iter().map(|server| (server, 0)));
         let (mut values, mut running, mut failed) =
             (Vec::new(), FuturesUnordered::new(), Vec::new());
-        let create_timer = || {
-            Box::pin(
-                self.environment
-                    .context
-                    .sleep(Duration::from_millis(self.timeout_ms / HEDGE_COUNT)),
-            )
-        };
-        let (mut timer, mut start_count) = (create_timer(), self.threshold);
+        let create_timer =
+            |delay_ms| environment.context.sleep(Duration::from_millis(delay_ms)).boxed();
+        let penalize =
+            |server| environment.penalties.lock().responders.add_server(server, server_count);
+        let (start_ms, interval_ms) = (environment.get_now_ms(), self.timeout_ms / HEDGE_COUNT);
+        let (mut timer, mut start_count) = (create_timer(interval_ms), self.threshold);
+        let mut awaited = BTreeSet::new();
         while values.len() < self.threshold {
             for (server, failure_count) in
                 unasked.drain(..std::mem::take(&mut start_count).min(unasked.len()))
             {
                 let value = obtain_value(server, failure_count);
                 running.push(async move { (server, failure_count, value.await) });
+                awaited.insert(server);
             }
             tokio::select! {
                 biased;
-                Some((server, failure_count, value)) = running.next() => match value? {
-                    Some(value) => values.push((server, value)),
-                    None => {
+                Some((server, failure_count, value)) = running.next() => {
+                    awaited.remove(&server);
+                    let Some(value) = value? else {
+                        penalize(server);
                         failed.push((server, failure_count + 1));
                         start_count = 1;
+                        continue;
+                    };
+                    environment.penalties.lock().responders.remove_server(server);
+                    values.push((server, value));
+                    let elapsed_ms = environment.get_now_ms().saturating_sub(start_ms);
+                    let delay_ms = elapsed_ms + environment.convert_to_ms(STRAGGLER_DELAY);
+                    if values.len() == self.threshold / 2 + 1 && elapsed_ms + delay_ms < interval_ms {
+                        timer = create_timer(delay_ms);
                     }
-                },
+                }
                 () = &mut timer => {
+                    std::mem::take(&mut awaited).into_iter().for_each(penalize);
                     unasked.extend(failed.drain(..));
-                    (timer, start_count) = (create_timer(), self.threshold - values.len());
+                    (timer, start_count) = (create_timer(interval_ms), 2 * (self.threshold - values.len()));
                 }
             }
         }

@@ -8,12 +8,15 @@ mod blobs;
 mod dkg;
 mod download;
 mod environment;
+mod evidence;
 mod hop;
 mod jobs;
+mod schedule;
 mod slice;
 mod status;
 mod step;
 mod turns;
+mod upload;
 mod workers;
 
 use std::{
@@ -29,26 +32,46 @@ use futures::{
     stream::FuturesUnordered,
 };
 use qcf_consensus::Runtime;
-use qcf_protocol::mixing::HopId;
+use qcf_protocol::{
+    Network,
+    mixing::{BatchId, DkgStep, HopId, Statement, Transaction},
+};
 use tokio::sync::mpsc;
 
-use self::step::Step;
 pub use self::{
-    blobs::{BLOB_PART_SIZE, BlobStore},
+    blobs::{BLOB_PART_SIZE, BlobStore, SLICE_DIGESTS_OFFSET},
     environment::Environment,
+    evidence::{ClaimedValue, FaultLog, SliceClaim},
     jobs::{BlobReference, JobQuery, JobRequest, JobResult},
     status::MixingStatus,
+    upload::PartQuery,
 };
+use self::{environment::RolePenalties, evidence::Evidence, step::Step, turns::list_hop_order};
 use super::Tip;
-use crate::ledger::MixingState;
+use crate::ledger::{MixingState, mixing::Batch};
 
 /// A query that finds the queue full is refused, and its sender repeats it.
 pub const QUERY_QUEUE_CAPACITY: usize = 1024;
+/// Only the oldest batches within both limits are shuffled, which bounds memory and the files of hops that
+/// are not committed. That is two of the largest batches, or 12 at the peak rate.
+const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 20;
+const MAX_SHUFFLED_BATCH_COUNT: usize = 32;
+/// One batch in this many ends the oldest penalty of each role.
+const RELEASE_BATCH_COUNT: u8 = 16;
+
+/// What the event loop passes to the mixer.
+pub enum MixerInput {
+    Job(JobQuery),
+    Part(PartQuery),
+    /// Any but envelopes, with the epoch of its block.
+    Committed(u64, Arc<Transaction>),
+}
 
 struct Mixer<E: Runtime> {
     environment: Arc<Environment<E>>,
     /// The next hop or the decryption of each closed batch.
     steps: BTreeMap<HopId, RunningStep>,
+    part_queries: mpsc::Sender<PartQuery>,
     tasks: FuturesUnordered<BoxFuture<'static, anyhow::Result<()>>>,
 }
 
@@ -65,7 +88,7 @@ struct AbortOnDrop(AbortHandle);
 /// Returns only after a storage error. Until the servers mix, it uses no thread and no file.
 pub async fn run_mixer<E: Runtime>(
     environment: Environment<E>,
-    mut queries: mpsc::Receiver<JobQuery>,
+    mut inputs: mpsc::Receiver<MixerInput>,
 ) -> anyhow::Result<Infallible> {
     let (environment, tasks) = (Arc::new(environment), FuturesUnordered::new());
     let mut tips = environment.replica.tip.clone();
@@ -80,15 +103,15 @@ pub async fn run_mixer<E: Runtime>(
         .await
         .context("cannot open the hops' outputs")?;
     tasks.push(dkg::run_dkgs(environment.clone()).boxed());
-    let mut mixer = Mixer { environment, steps: BTreeMap::new(), tasks };
+    let (part_queries, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
+    tasks.push(upload::serve_parts(environment.clone(), receiver).boxed());
+    let mut mixer = Mixer { environment, steps: BTreeMap::new(), part_queries, tasks };
     loop {
         tokio::select! {
             biased;
             Ok(()) = tips.changed() => mixer.follow_tip(),
             Some(result) = mixer.tasks.next() => result?,
-            Some(query) = queries.recv() => {
-                mixer.route_query(query);
-            }
+            Some(input) = inputs.recv() => mixer.route_input(input),
             // The replica has stopped, and reports the cause.
             else => return std::future::pending().await,
         }
@@ -99,7 +122,16 @@ impl<E: Runtime> Mixer<E> {
     fn follow_tip(&mut self) {
         let Some(tip) = self.environment.replica.get_tip() else { return };
         let Some(mixing) = tip.ledger.get_mixing() else { return };
-        self.end_finished_steps(mixing);
+        let (due_hops, epoch) = (list_due_hops(&tip, mixing), tip.network.get_config().epoch);
+        self.end_steps(&tip, mixing, &due_hops);
+        if self.environment.penalties.lock().epoch != epoch {
+            *self.environment.penalties.lock() = RolePenalties { epoch, ..Default::default() };
+        }
+        let is_shuffling = |id: &BatchId| {
+            due_hops.iter().any(|hop| hop.batch == *id)
+                && !mixing.batches[id].is_shuffled(&tip.network)
+        };
+        self.environment.decoded_outputs.lock().retain(|id, _| is_shuffling(id));
         let blobs = self.environment.replica.blobs.clone();
         let obsolete_names = blobs.take_obsolete_outputs(mixing);
         if !obsolete_names.is_empty() {
@@ -107,47 +139,145 @@ impl<E: Runtime> Mixer<E> {
             self.tasks.push(self.environment.run_blocking(remove).boxed());
         }
         if self.environment.is_current(&tip) {
-            self.start_steps(&tip, mixing);
+            self.start_steps(&tip, mixing, &due_hops);
         }
     }
 
-    fn end_finished_steps(&mut self, mixing: &MixingState) {
-        let get_next_hop = |id: &HopId| Some(mixing.batches.get(&id.batch)?.get_next_hop(id.batch));
-        for (id, step) in self.steps.extract_if(.., |id, _| get_next_hop(id) != Some(*id)) {
-            if get_next_hop(&id).is_some_and(|next| next.attempt == id.attempt) {
-                let duration_ms = self.environment.get_now_ms() - step.start_ms;
-                self.environment.timeouts.lock().record_hop(step.row_count, duration_ms);
+    fn end_steps(&mut self, tip: &Tip, mixing: &MixingState, due_hops: &[HopId]) {
+        let steps = Vec::from_iter(self.steps.extract_if(.., |id, _| !due_hops.contains(id)));
+        for (id, step) in steps {
+            if let Some(batch) = mixing.batches.get(&id.batch)
+                && let next = batch.get_next_hop(id.batch)
+                && next.attempt == id.attempt
+                && next.index > id.index
+            {
+                self.record_hop(tip, id, batch, &step);
             }
         }
     }
 
-    fn start_steps(&mut self, tip: &Tip, mixing: &MixingState) {
-        let decryptable = mixing.find_decryptable_batch(&tip.network, tip.ledger.time_ms);
-        for (&id, batch) in &mixing.batches {
-            let is_due = match batch.is_shuffled(&tip.network) {
-                true => decryptable == Some(id),
-                false => batch.closing_ms.is_some(),
-            };
-            if is_due
-                && let Entry::Vacant(entry) = self.steps.entry(batch.get_next_hop(id))
-                && let Some(step) = Step::new(self.environment.clone(), tip, id)
+    /// Penalizes the servers that the author of the committed hop `id` has passed, and a late author.
+    fn record_hop(&self, tip: &Tip, id: HopId, batch: &Batch, step: &RunningStep) {
+        let Some((own_index, _)) = tip.membership else { return };
+        let (environment, server_count) =
+            (&self.environment, tip.network.get_config().roster.members.len());
+        let (earlier_authors, later_authors) = batch.authors.split_at(id.index.into());
+        let connected = environment.list_connected_servers(&tip.network, own_index);
+        let (mut penalties, mut timeouts) =
+            (environment.penalties.lock(), environment.timeouts.lock());
+        let penalized = penalties.authors.list_servers();
+        let mut slow_servers = list_hop_order(&id, earlier_authors, server_count)
+            .into_iter()
+            .take_while(|server| *server != later_authors[0])
+            .filter(|&it| connected.contains(it) && !penalized.contains(it))
+            .filter(|server| !earlier_authors.contains(server))
+            .collect::<Vec<_>>();
+        let duration_ms = environment.get_now_ms().saturating_sub(step.start_ms);
+        if slow_servers.is_empty() && later_authors.len() == 1 {
+            slow_servers
+                .extend(timeouts.is_late(step.row_count, duration_ms).then_some(later_authors[0]));
+        }
+        timeouts.record_hop(step.row_count, duration_ms);
+        slow_servers.into_iter().for_each(|it| penalties.authors.add_server(it, server_count));
+        let digest = qcf_crypto::hash::hash_labeled("qcf-v3-penalty-release", &id.batch);
+        if id.index == 0 && digest.0[0].is_multiple_of(RELEASE_BATCH_COUNT) {
+            penalties.authors.remove_oldest();
+            penalties.combiners.remove_oldest();
+            penalties.responders.remove_oldest();
+        }
+    }
+
+    fn start_steps(&mut self, tip: &Tip, mixing: &MixingState, due_hops: &[HopId]) {
+        for hop in due_hops {
+            if let Entry::Vacant(entry) = self.steps.entry(*hop)
+                && let Some(step) = Step::new(self.environment.clone(), tip, hop.batch)
             {
                 let (queries, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
                 let (task, handle) = create_abortable(step.run(receiver));
                 self.tasks.push(task.map(|result| result.unwrap_or(Ok(()))).boxed());
-                let (start_ms, row_count) = (self.environment.get_now_ms(), batch.count_rows());
+                let (start_ms, row_count) =
+                    (self.environment.get_now_ms(), mixing.batches[&hop.batch].count_rows());
                 entry.insert(RunningStep { queries, start_ms, row_count, _task: handle });
             }
         }
     }
 
-    fn route_query(&self, query: JobQuery) {
-        let (peer, id) = (query.peer, query.id);
-        let step = self.steps.get(&query.request.get_hop());
-        if step.is_none_or(|step| step.queries.try_send(query).is_err()) {
+    fn route_input(&self, input: MixerInput) {
+        let (peer, id, is_queued) = match input {
+            MixerInput::Job(query) => {
+                let step = self.steps.get(&query.request.get_hop());
+                (
+                    query.peer,
+                    query.id,
+                    step.is_some_and(|step| step.queries.try_send(query).is_ok()),
+                )
+            }
+            MixerInput::Part(query) => {
+                (query.peer, query.id, self.part_queries.try_send(query).is_ok())
+            }
+            MixerInput::Committed(epoch, transaction) => {
+                // Its indexes are those of that epoch's roster.
+                if let Some(tip) = self.environment.replica.get_tip()
+                    && tip.network.get_config().epoch == epoch
+                {
+                    self.find_evidence(&tip.network, transaction);
+                }
+                return;
+            }
+        };
+        if !is_queued {
             self.environment.peers.send_response(peer, id, None);
         }
     }
+
+    fn find_evidence(&self, network: &Network, transaction: Arc<Transaction>) {
+        let environment = &self.environment;
+        match &*transaction {
+            Transaction::Slice(certificate) => {
+                let (batch, statement) =
+                    (certificate.result.get_batch(), &certificate.result.statement);
+                let mut combinations = environment.combinations.lock();
+                let is_settled = |&(id, index, _): &(BatchId, u32, _), _: &mut _| {
+                    id < batch || (id, index) == (batch, statement.context.index)
+                };
+                for (_, claim) in combinations.extract_if(.., is_settled) {
+                    if claim.contradicts(statement) {
+                        let certificate = transaction.clone();
+                        environment
+                            .report_evidence(network, Evidence::Combination { claim, certificate });
+                    }
+                }
+            }
+            Transaction::Statement(signed) => {
+                if let Statement::Dkg { step: DkgStep::Complaint(complaint), .. } =
+                    &signed.statement
+                {
+                    let (dealer, complaint) = (complaint.dealer, transaction.clone());
+                    environment.report_evidence(network, Evidence::Dealing { dealer, complaint });
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the steps that are to run: the next hop of the oldest closed batches, and one decryption.
+fn list_due_hops(tip: &Tip, mixing: &MixingState) -> Vec<HopId> {
+    let unshuffled = (mixing.batches.iter())
+        .filter(|(_, batch)| batch.closing_ms.is_some() && !batch.is_shuffled(&tip.network));
+    let decryptable = mixing.find_decryptable_batch(&tip.network, tip.ledger.time_ms);
+    select_oldest(unshuffled.map(|(id, batch)| (*id, batch.count_rows())))
+        .chain(decryptable)
+        .map(|id| mixing.batches[&id].get_next_hop(id))
+        .collect()
+}
+
+/// Each of `batches` comes with its row count.
+fn select_oldest<T>(batches: impl Iterator<Item = (T, usize)>) -> impl Iterator<Item = T> {
+    batches.take(MAX_SHUFFLED_BATCH_COUNT).scan(0, |total_count, (batch, row_count)| {
+        *total_count += row_count;
+        (*total_count <= MAX_SHUFFLED_ROW_COUNT).then_some(batch)
+    })
 }
 
 impl Drop for AbortOnDrop {
@@ -162,4 +292,18 @@ fn create_abortable<F: Future>(
 ) -> (impl Future<Output = Option<F::Output>>, AbortOnDrop) {
     let (future, handle) = abortable(future);
     (future.map(Result::ok), AbortOnDrop(handle))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_256_batches_only_the_oldest_within_the_limits_are_shuffled() {
+        for (row_count, expected_count) in [(14, 32), (82_000, 12), (qcf_mixnet::MAX_ROW_COUNT, 2)]
+        {
+            let batches = select_oldest((0..256).map(|index| (index, row_count)));
+            assert!(batches.eq(0..expected_count));
+        }
+    }
 }

@@ -5,13 +5,13 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_consensus::Runtime;
-use qcf_crypto::{hash::hash_parts, multisig::Signature};
+use qcf_crypto::multisig::Signature;
 use qcf_mixnet::{
     CheckShare, KeyShares, ROW_SIZE, SLICE_ROW_COUNT, ShareList, Slice, SliceContext,
-    SlicePlaintexts, VerifiedShareList,
+    SlicePlaintexts, SliceStatement, VerifiedShareList,
 };
 use qcf_protocol::{
-    ServerIndex,
+    Digest, ServerIndex,
     codec::encode,
     mixing::{Attestations, MixingSlot, SliceCertificate, SliceResult, Transaction},
 };
@@ -19,9 +19,11 @@ use qcf_protocol::{
 use super::{
     JobRequest, JobResult,
     blobs::OfferedBlob,
+    evidence::{ClaimedValue, Evidence, SignedClaim, SliceClaim, hash_share_list},
     jobs::{BlobReference, JobOutput},
     step::Step,
 };
+use crate::hooks::MixingFault;
 
 /// Holds a list of shares or of plaintexts.
 const MAX_BLOB_SIZE: usize = SLICE_ROW_COUNT * ROW_SIZE;
@@ -37,17 +39,19 @@ impl<E: Runtime> Step<E> {
     /// Returns once a block holds the slice `index`.
     pub async fn combine_slice(&self, index: u32) -> anyhow::Result<()> {
         let slice = self.load_slice(index).await?;
-        // A server that was not ready in time may hold shares all the same.
-        let mut servers = self.list_servers_from_own(index);
-        servers.sort_by_key(|&server| !self.key_holders.contains(server));
         let lists = self
-            .collect_values(servers.clone(), |server, failure_count| {
+            .collect_values(self.list_responders(index), |server, failure_count| {
                 self.obtain_shares(&slice, server, failure_count)
             })
             .await?;
         let (rows, key_set, slot) = (slice.clone(), self.key_set.clone(), self.batch.slot);
+        let is_faulty = self.environment.hooks.has_mixing_fault(MixingFault::InvalidPlaintexts);
         let combine = move |_: &mut _| {
-            let plaintexts = rows.combine_shares(&key_set, lists.iter().map(|(_, list)| list))?;
+            let mut plaintexts =
+                rows.combine_shares(&key_set, lists.iter().map(|(_, list)| list))?;
+            if is_faulty {
+                plaintexts.0[0].reverse();
+            }
             let statement = rows.compute_statement(&key_set, &plaintexts)?;
             anyhow::Ok((
                 SliceResult { statement, records: decode_records(&slot, &plaintexts) },
@@ -58,35 +62,51 @@ impl<E: Runtime> Step<E> {
             * slice.get_row_count() as u32;
         let (result, plaintexts) =
             self.environment.compute(self.get_priority(true), cost, combine).await??;
-        let (reference, _offered_blob) = self.offer_value(&*plaintexts);
+        let (reference, _offered_blob) = self.offer_value(
+            index,
+            &*plaintexts,
+            result.statement.plaintexts_digest,
+            ClaimedValue::Plaintexts,
+        );
         let (message, statement) = (Arc::new(result.encode_attestation()), result.statement);
         let obtain_attestation = |server, _| {
             let (slice, plaintexts, message) = (slice.clone(), plaintexts.clone(), message.clone());
             async move {
                 if server == self.own_index {
-                    return self.attest_slice(slice, plaintexts).await;
+                    let attestation = self.attest_slice(slice, plaintexts).await?;
+                    return Ok(attestation.map(|(_, signature, share)| (signature, share)));
                 }
                 let request = JobRequest::AttestSlice {
                     hop: self.id,
                     slice_index: index,
                     plaintexts: reference,
                 };
-                let JobResult::SliceAttested(signature, share) =
+                let JobResult::SliceAttested(signature, share, claim_signature) =
                     self.request_job(server, request).await
                 else {
                     return Ok(None);
                 };
-                let (network, key_set) = (self.network.clone(), self.key_set.clone());
+                let value = ClaimedValue::CheckShare(statement, share);
+                let Some(claim) = self.verify_claim(server, index, value, claim_signature).await?
+                else {
+                    return Ok(None);
+                };
+                let (environment, network, key_set) =
+                    (self.environment.clone(), self.network.clone(), self.key_set.clone());
                 let verify = move || {
-                    let is_valid = share.server == server
-                        && network.verify_server_signature(server, &message, &signature).is_ok()
-                        && statement.verify_share(&key_set, &share).is_ok();
+                    if share.server != server || statement.verify_share(&key_set, &share).is_err() {
+                        environment.report_evidence(&network, Evidence::CheckShare { claim });
+                        return Ok(None);
+                    }
+                    let is_valid =
+                        network.verify_server_signature(server, &message, &signature).is_ok();
                     Ok(is_valid.then_some((signature, share)))
                 };
                 self.environment.run_blocking(verify).await
             }
         };
-        let attestations = self.collect_values(servers, obtain_attestation).await?;
+        let attestations =
+            self.collect_values(self.list_responders(index), obtain_attestation).await?;
         let certificate = SliceCertificate {
             result,
             shares: attestations.iter().map(|(_, (_, share))| *share).collect(),
@@ -99,10 +119,15 @@ impl<E: Runtime> Step<E> {
 
     /// Returns `None` if this server has no shares of the key.
     pub async fn offer_shares(&self, index: u32) -> anyhow::Result<Option<JobOutput>> {
-        let list = self.create_shares(self.load_slice(index).await?).await?;
-        Ok(list
-            .map(|list| self.offer_value(&list))
-            .map(|(reference, blob)| (JobResult::Shares(reference), Some(blob))))
+        let Some(mut list) = self.create_shares(self.load_slice(index).await?).await? else {
+            return Ok(None);
+        };
+        if self.environment.hooks.has_mixing_fault(MixingFault::InvalidShares) {
+            list.shares[0].reverse();
+        }
+        let (reference, blob) =
+            self.offer_value(index, &list, hash_share_list(&list), ClaimedValue::Shares);
+        Ok(Some((JobResult::Shares(reference), Some(blob))))
     }
 
     pub async fn attest_offered_slice(
@@ -112,13 +137,26 @@ impl<E: Runtime> Step<E> {
         plaintexts: BlobReference,
         failure_count: u32,
     ) -> anyhow::Result<Option<JobOutput>> {
-        let Some(plaintexts) = self.download_value(combiner, plaintexts, failure_count).await
+        let value = ClaimedValue::Plaintexts(plaintexts.digest);
+        let Some(claim) = self.verify_claim(combiner, index, value, plaintexts.signature).await?
         else {
             return Ok(None);
         };
-        let attestation =
-            self.attest_slice(self.load_slice(index).await?, Arc::new(plaintexts)).await?;
-        Ok(attestation.map(|(signature, share)| (JobResult::SliceAttested(signature, share), None)))
+        self.environment.combinations.lock().insert((self.id.batch, index, combiner), claim);
+        let download = self.download_value(
+            combiner,
+            plaintexts,
+            SlicePlaintexts::compute_digest,
+            failure_count,
+        );
+        let Some(plaintexts) = download.await else { return Ok(None) };
+        let attestation = self.attest_slice(self.load_slice(index).await?, Arc::new(plaintexts));
+        let Some((statement, signature, mut share)) = attestation.await? else { return Ok(None) };
+        if self.environment.hooks.has_mixing_fault(MixingFault::InvalidCheckShares) {
+            share.point = statement.ephemeral_sum;
+        }
+        let claim_signature = self.sign_claim(index, ClaimedValue::CheckShare(statement, share));
+        Ok(Some((JobResult::SliceAttested(signature, share, claim_signature), None)))
     }
 
     async fn obtain_shares(
@@ -127,23 +165,34 @@ impl<E: Runtime> Step<E> {
         server: ServerIndex,
         failure_count: u32,
     ) -> anyhow::Result<Option<VerifiedShareList>> {
-        let request =
-            JobRequest::CreateShares { hop: self.id, slice_index: slice.get_context().index };
-        let list = if server == self.own_index {
-            self.create_shares(slice.clone()).await?
-        } else if let JobResult::Shares(reference) = self.request_job(server, request).await {
-            self.download_value(server, reference, failure_count).await
+        let index = slice.get_context().index;
+        let (list, claim) = if server == self.own_index {
+            (self.create_shares(slice.clone()).await?, None)
+        } else if let request = (JobRequest::CreateShares { hop: self.id, slice_index: index })
+            && let JobResult::Shares(reference) = self.request_job(server, request).await
+            && let value = ClaimedValue::Shares(reference.digest)
+            && let Some(claim) =
+                self.verify_claim(server, index, value, reference.signature).await?
+        {
+            (
+                self.download_value(server, reference, hash_share_list, failure_count).await,
+                Some(claim),
+            )
         } else {
-            None
+            return Ok(None);
         };
-        let Some(list) = list.filter(|list| list.server == server) else { return Ok(None) };
+        let Some(list) = list else { return Ok(None) };
         let (slice, key_set) = (slice.clone(), self.key_set.clone());
         let cost = SHARES_VERIFICATION_COST * slice.get_row_count() as u32;
-        let verified = self
-            .environment
-            .compute(self.get_priority(true), cost, move |_| slice.verify_shares(&key_set, &list))
-            .await?;
-        Ok(verified.inspect_err(|error| self.report_invalid_proof(server, error)).ok())
+        let verify = move |_: &mut _| {
+            (slice.verify_shares(&key_set, &list).ok().filter(|_| list.server == server), list)
+        };
+        let (verified, list) =
+            self.environment.compute(self.get_priority(true), cost, verify).await?;
+        if let (None, Some(claim)) = (&verified, claim) {
+            self.environment.report_evidence(&self.network, Evidence::Shares { claim, list });
+        }
+        Ok(verified)
     }
 
     async fn create_shares(&self, slice: Arc<Slice>) -> anyhow::Result<Option<ShareList>> {
@@ -158,7 +207,7 @@ impl<E: Runtime> Step<E> {
         &self,
         slice: Arc<Slice>,
         plaintexts: Arc<SlicePlaintexts>,
-    ) -> anyhow::Result<Option<(Signature, CheckShare)>> {
+    ) -> anyhow::Result<Option<(SliceStatement, Signature, CheckShare)>> {
         let Some(key_shares) = self.load_key_shares().await? else { return Ok(None) };
         let (key_set, slot, roster_keys) =
             (self.key_set.clone(), self.batch.slot, self.roster_keys.clone());
@@ -166,7 +215,7 @@ impl<E: Runtime> Step<E> {
         let attest = move |rng: &mut _| {
             let (statement, share) = slice.attest(&key_set, &key_shares, &plaintexts, rng).ok()?;
             let result = SliceResult { statement, records: decode_records(&slot, &plaintexts) };
-            Some((roster_keys.signing_key.sign(&result.encode_attestation()), share))
+            Some((statement, roster_keys.signing_key.sign(&result.encode_attestation()), share))
         };
         self.environment.compute(self.get_priority(false), cost, attest).await
     }
@@ -178,8 +227,7 @@ impl<E: Runtime> Step<E> {
             self.id.batch
         );
         let output = self.load_previous_output().await?.clone();
-        let context =
-            SliceContext { batch: self.context, output_digest: output.get_digest(), index };
+        let context = self.create_slice_context(index);
         let cost = DECODING_COST * SLICE_ROW_COUNT.min(output.get_row_count()) as u32;
         let slice = self
             .environment
@@ -209,25 +257,57 @@ impl<E: Runtime> Step<E> {
             .inspect(|shares| _ = self.key_shares.set(shares.clone())))
     }
 
-    fn offer_value(&self, value: &impl BorshSerialize) -> (BlobReference, OfferedBlob) {
-        let bytes = encode(value);
-        let reference = BlobReference { digest: hash_parts(&[&bytes]), size: bytes.len() as u32 };
-        (reference, self.environment.replica.blobs.offer_blob(reference.digest, bytes.into()))
+    fn create_slice_context(&self, index: u32) -> SliceContext {
+        let output_digest = self.batch.output.expect("a hop is committed").digest;
+        SliceContext { batch: self.context, output_digest, index }
     }
 
-    /// The digest only names the blob. The caller verifies the value.
+    fn create_claim(&self, server: ServerIndex, index: u32, value: ClaimedValue) -> SliceClaim {
+        let (context, key_set_digest) =
+            (self.create_slice_context(index), self.key_set.get_digest());
+        SliceClaim { context, key_set_digest, server, value }
+    }
+
+    fn sign_claim(&self, index: u32, value: ClaimedValue) -> Signature {
+        self.create_claim(self.own_index, index, value).sign(&self.roster_keys.signing_key)
+    }
+
+    async fn verify_claim(
+        &self,
+        server: ServerIndex,
+        index: u32,
+        value: ClaimedValue,
+        signature: Signature,
+    ) -> anyhow::Result<Option<SignedClaim>> {
+        let (claim, network) = (self.create_claim(server, index, value), self.network.clone());
+        self.environment.run_blocking(move || Ok(claim.verify(&network, signature))).await
+    }
+
+    fn offer_value(
+        &self,
+        index: u32,
+        value: &impl BorshSerialize,
+        digest: Digest,
+        create_claimed_value: fn(Digest) -> ClaimedValue,
+    ) -> (BlobReference, OfferedBlob) {
+        let (bytes, signature) =
+            (encode(value), self.sign_claim(index, create_claimed_value(digest)));
+        let reference = BlobReference { digest, size: bytes.len() as u32, signature };
+        (reference, self.environment.replica.blobs.offer_blob(digest, bytes.into()))
+    }
+
+    /// Returns the value that has the digest of `reference`.
     async fn download_value<T: BorshDeserialize>(
         &self,
         server: ServerIndex,
-        reference: BlobReference,
+        BlobReference { digest, size, .. }: BlobReference,
+        compute_digest: fn(&T) -> Digest,
         failure_count: u32,
     ) -> Option<T> {
-        let size = Some(reference.size as usize).filter(|&size| size <= MAX_BLOB_SIZE)?;
-        let bytes = self
-            .environment
-            .download_blob(self.get_peer_key(server), reference.digest, size, failure_count)
-            .await?;
-        borsh::from_slice(&bytes).ok()
+        let size = Some(u64::from(size)).filter(|&size| size <= MAX_BLOB_SIZE as u64)?;
+        let peer = self.get_peer_key(server);
+        let bytes = self.environment.download_blob(peer, digest, 0..size, failure_count).await?;
+        borsh::from_slice(&bytes).ok().filter(|value| compute_digest(value) == digest)
     }
 }
 

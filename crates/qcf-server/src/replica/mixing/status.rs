@@ -1,8 +1,14 @@
-//! What a server reports about mixing. All of it is agreed state, and so public.
+//! What a server reports about mixing. None of it depends on who sent or received an envelope.
 
+use std::collections::BTreeMap;
+
+use qcf_protocol::{
+    ServerIndex,
+    mixing::{BatchProgress, BatchStage, MixingReport, ProofKind},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::replica::Tip;
+use crate::replica::{ReplicaHandle, Tip};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MixingStatus {
@@ -18,10 +24,79 @@ pub struct MixingStatus {
     /// These two are absent before the first key.
     pub key_age_ms: Option<u64>,
     pub key_holders: Option<usize>,
+    /// The unfinished ones, oldest first. The metrics omit the lists.
+    pub batches: Vec<BatchStatus>,
+    /// The servers of the roster whose signature on an invalid proof this one has seen since it started.
+    pub faults: Vec<FaultStatus>,
+    /// The same by `server_INDEX`, which gives each a metric.
+    pub is_faulty: BTreeMap<String, bool>,
+    pub invalid_proofs_total: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchStatus {
+    pub slot: u64,
+    pub index: u16,
+    #[serde(flatten)]
+    pub progress: BatchProgress,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultStatus {
+    pub server: ServerIndex,
+    pub proof: ProofKind,
+}
+
+impl ReplicaHandle {
+    /// Returns `None` unless the servers mix.
+    pub fn get_mixing_status(&self, tip: &Tip) -> Option<MixingStatus> {
+        let (status, report) = (tip.get_mixing_status()?, self.create_mixing_report(tip)?);
+        let (batches, faults) = (report.batches.into_iter(), report.faults.into_iter());
+        Some(MixingStatus {
+            batches: batches
+                .map(|(id, progress)| BatchStatus { slot: id.slot, index: id.index, progress })
+                .collect(),
+            is_faulty: faults
+                .clone()
+                .map(|(server, _)| (format!("server_{server}"), true))
+                .collect(),
+            faults: faults.map(|(server, proof)| FaultStatus { server, proof }).collect(),
+            invalid_proofs_total: self.mixing_faults.lock().get_count(),
+            ..status
+        })
+    }
+
+    /// Returns `None` unless the servers mix.
+    pub fn create_mixing_report(&self, tip: &Tip) -> Option<MixingReport> {
+        let (mixing, time_ms) = (tip.ledger.get_mixing()?, tip.ledger.time_ms);
+        let decryptable = mixing.find_decryptable_batch(&tip.network, time_ms);
+        let batches = mixing.batches.iter().map(|(&id, batch)| {
+            let stage = match batch.closing_ms {
+                None => BatchStage::Open,
+                Some(_) if decryptable == Some(id) => BatchStage::Decrypting,
+                Some(_) if batch.is_shuffled(&tip.network) => BatchStage::Waiting,
+                Some(_) => BatchStage::Shuffling,
+            };
+            let progress = BatchProgress {
+                stage,
+                hop_count: batch.authors.len() as u16,
+                appended_slice_count: batch.appended_slices.len() as u32,
+                slice_count: batch.count_slices(),
+                envelope_count: batch.envelope_count,
+                age_ms: batch.closing_ms.map_or(0, |closing_ms| time_ms - closing_ms),
+            };
+            (id, progress)
+        });
+        Some(MixingReport {
+            batches: batches.collect(),
+            key_age_ms: mixing.keys.get_latest_key().map(|key| time_ms - key.activation_ms),
+            faults: self.mixing_faults.lock().list_faults(&tip.network),
+        })
+    }
 }
 
 impl Tip {
-    /// Returns `None` unless the servers mix.
+    /// Returns the summary of the agreed state, or `None` unless the servers mix.
     pub fn get_mixing_status(&self) -> Option<MixingStatus> {
         let (mixing, time_ms) = (self.ledger.get_mixing()?, self.ledger.time_ms);
         let (oldest, key) = (mixing.batches.values().next(), mixing.keys.get_latest_key());

@@ -1,9 +1,8 @@
 //! One step of a batch: a hop, or the decryption. It runs until a block ends it, takes this server's
 //! turns, and does the jobs of the peers whose turn it is.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::{PeerKey, Runtime};
@@ -15,11 +14,13 @@ use qcf_protocol::{
 use tokio::sync::{Notify, OnceCell, mpsc};
 
 use super::{
-    Environment, JobQuery, JobRequest,
+    AbortOnDrop, Environment, JobQuery, JobRequest,
     blobs::OfferedBlob,
     create_abortable,
+    download::RowDownload,
+    hop::OwnHop,
     jobs::{JobKey, JobOutput, JobTable},
-    turns::{list_hop_order, list_slice_order, prefer_connected},
+    turns::{Turns, list_hop_order, list_slice_order},
     workers::Priority,
 };
 use crate::{
@@ -45,12 +46,14 @@ pub struct Step<E: Runtime> {
     pub key_set: DecodedKeySet,
     pub key_holders: Signers,
     pub threshold: usize,
-    /// After each, one more server may take its turn.
+    /// That of the first turns.
     pub timeout_ms: u64,
     /// The order of turns for the hop, or for each slice.
     orders: Vec<Vec<ServerIndex>>,
     previous_output: OnceCell<(RowList, OfferedBlob)>,
     pub decoded_input: OnceCell<Arc<DecodedRows>>,
+    /// It is kept between this server's turns, so that it shuffles once.
+    pub own_hop: OnceCell<OwnHop>,
     pub key_shares: OnceCell<Arc<KeyShares>>,
     output_loss: Notify,
 }
@@ -60,8 +63,11 @@ enum Completion {
     Job(JobKey, Option<JobOutput>),
 }
 
-/// Lends the bytes of a row list or a proof to [`Bytes`].
-pub struct BytesOwner<T>(pub T, pub fn(&T) -> &[u8]);
+/// The hop, or one slice that is not appended.
+struct Contest {
+    turns: Turns,
+    own_attempt: Option<AbortOnDrop>,
+}
 
 impl<E: Runtime> Step<E> {
     /// Returns `None` if this server has no keys in the roster.
@@ -92,6 +98,7 @@ impl<E: Runtime> Step<E> {
             orders,
             previous_output: OnceCell::new(),
             decoded_input: OnceCell::new(),
+            own_hop: OnceCell::new(),
             key_shares: OnceCell::new(),
             output_loss: Notify::new(),
             batch,
@@ -102,7 +109,7 @@ impl<E: Runtime> Step<E> {
     /// Returns only after a storage error.
     pub async fn run(self, mut queries: mpsc::Receiver<JobQuery>) -> anyhow::Result<()> {
         let environment = &self.environment;
-        let (mut jobs, mut started_orders) = (JobTable::default(), BTreeSet::new());
+        let (mut jobs, mut contests) = (JobTable::default(), self.create_contests());
         let mut tasks = FuturesUnordered::<BoxFuture<anyhow::Result<Completion>>>::new();
         tasks.push(
             self.report_output_loss().map(|result| result.map(|()| Completion::Nothing)).boxed(),
@@ -126,14 +133,24 @@ impl<E: Runtime> Step<E> {
                     }) else {
                         continue;
                     };
-                    for index in (0..self.orders.len() as u32).filter(|index| !batch.appended_slices.contains(index)) {
-                        if !started_orders.contains(&index) && self.has_turn(self.own_index, index, turn) {
-                            started_orders.insert(index);
-                            tasks.push(self.take_turn(index).map(|result| result.map(|()| Completion::Nothing)).boxed());
+                    jobs.remove_slices(&batch.appended_slices);
+                    contests.retain(|index, _| !batch.appended_slices.contains(index));
+                    let connected = self.list_connected_servers();
+                    for (&index, Contest { turns, own_attempt }) in &mut contests {
+                        self.advance_turns(turns, elapsed_ms, connected);
+                        if !turns.is_active(self.own_index) {
+                            *own_attempt = None;
+                        } else if own_attempt.is_none() {
+                            let (task, handle) = create_abortable(self.take_turn(index));
+                            tasks.push(task.map(|result| result.transpose().map(|_| Completion::Nothing)).boxed());
+                            *own_attempt = Some(handle);
                         }
                     }
-                    // A restart needs the reports of a quorum, which would take as many turns.
-                    if turn > 0 && batch.loss_reporters.get_count() > 0 && !std::mem::replace(&mut is_probing, true) {
+                    // The download outlasts a turn. A restart needs the reports of a quorum, which would take
+                    // as many turns.
+                    let needs_output = contests.values().any(|contest| contest.own_attempt.is_some())
+                        || (turn > 0 && batch.loss_reporters.get_count() > 0);
+                    if needs_output && self.batch.output.is_some() && !std::mem::replace(&mut is_probing, true) {
                         tasks.push(self.load_previous_output().map(|result| result.map(|_| Completion::Nothing)).boxed());
                     }
                     let interval_ms = environment.convert_to_ms(TICK_INTERVAL);
@@ -143,7 +160,7 @@ impl<E: Runtime> Step<E> {
                     }
                 }
                 Some(query) = queries.recv() => {
-                    let Some(sender) = self.find_eligible_sender(&query, turn) else {
+                    let Some(sender) = self.find_eligible_sender(&query, &contests) else {
                         environment.peers.send_response(query.peer, query.id, None);
                         continue;
                     };
@@ -169,12 +186,27 @@ impl<E: Runtime> Step<E> {
         Priority::Batch { batch: self.id.batch, is_own }
     }
 
-    /// Returns the servers of the order `index` from this one on, with the connected ones first.
-    pub fn list_servers_from_own(&self, index: u32) -> Vec<ServerIndex> {
+    /// Returns this server, and then the others in the order in which it asks them for the hop or for the
+    /// slice `index`. The last hop's attesters have just answered in time, and hold the next hop's input.
+    pub fn list_responders(&self, index: u32) -> Vec<ServerIndex> {
         let mut order = self.orders[index as usize].clone();
         let own_position = order.iter().position(|server| *server == self.own_index);
         order.rotate_left(own_position.expect("an order has every server"));
-        prefer_connected(order, self.list_connected_servers())
+        let (connected, penalties) =
+            (self.list_connected_servers(), self.environment.penalties.lock());
+        let [responders, authors, combiners] =
+            [&penalties.responders, &penalties.authors, &penalties.combiners]
+                .map(|it| it.list_servers());
+        let is_preferred = |server| match self.is_decryption() {
+            // A server that was not ready in time may hold shares all the same.
+            true => self.key_holders.contains(server),
+            false => self.batch.output.is_some_and(|output| output.attesters.contains(server)),
+        };
+        order[1..].sort_by_key(|&it| {
+            let is_penalized = authors.contains(it) || combiners.contains(it);
+            (!connected.contains(it), responders.contains(it), !is_preferred(it), is_penalized)
+        });
+        order
     }
 
     /// Returns the output of the last committed hop, from the disk or from a peer. It waits for as long as
@@ -192,36 +224,10 @@ impl<E: Runtime> Step<E> {
                 Some(rows) => rows,
                 None => self.download_output(output).await?,
             };
-            let blob = blobs.offer_blob(
-                output.digest,
-                Bytes::from_owner(BytesOwner(rows.clone(), RowList::as_bytes)),
-            );
+            let blob = blobs.offer_rows(&rows);
             anyhow::Ok((rows, blob))
         };
         Ok(&self.previous_output.get_or_try_init(load).await?.0)
-    }
-
-    /// Returns the rows with `digest` that `server` supplies.
-    pub async fn download_rows(
-        &self,
-        server: ServerIndex,
-        digest: qcf_protocol::Digest,
-        failure_count: u32,
-    ) -> anyhow::Result<Option<RowList>> {
-        let (peer, size) = (self.get_peer_key(server), RowList::get_size(self.batch.count_rows()));
-        let Some(bytes) = self.environment.download_blob(peer, digest, size, failure_count).await
-        else {
-            return Ok(None);
-        };
-        self.environment
-            .run_blocking(move || {
-                Ok(RowList::from_bytes(bytes).ok().filter(|rows| rows.get_digest() == digest))
-            })
-            .await
-    }
-
-    pub fn report_invalid_proof(&self, server: ServerIndex, error: impl std::fmt::Display) {
-        tracing::warn!(index = server, batch = %self.id.batch, hop = self.id.index, %error, "a peer sent an invalid proof");
     }
 
     fn is_decryption(&self) -> bool {
@@ -229,26 +235,37 @@ impl<E: Runtime> Step<E> {
     }
 
     fn list_connected_servers(&self) -> Signers {
-        let (roster, peers) =
-            (&self.network.get_config().roster, self.environment.connected_peers.borrow());
-        peers.iter().filter_map(|peer| roster.find_index(peer)).chain([self.own_index]).collect()
+        self.environment.list_connected_servers(&self.network, self.own_index)
     }
 
-    /// Returns whether `server` may be the author, or the combiner of the slice `index`, in `turn`.
-    fn has_turn(&self, server: ServerIndex, index: u32, turn: u64) -> bool {
-        let Some(order) = self.orders.get(index as usize) else { return false };
-        let candidates = order
-            .iter()
-            .copied()
-            .filter(|server| self.is_decryption() || !self.batch.authors.contains(server));
-        let candidates = prefer_connected(candidates.collect(), self.list_connected_servers());
-        candidates
-            .iter()
-            .position(|candidate| *candidate == server)
-            .is_some_and(|rank| rank as u64 <= turn)
+    fn create_contests(&self) -> BTreeMap<u32, Contest> {
+        let create_contest = |order: &Vec<ServerIndex>| {
+            let mut order = order.clone();
+            order.retain(|server| self.is_decryption() || !self.batch.authors.contains(server));
+            Contest { turns: Turns::new(order), own_attempt: None }
+        };
+        (0..).zip(self.orders.iter().map(create_contest)).collect()
     }
 
-    fn find_eligible_sender(&self, query: &JobQuery, turn: u64) -> Option<ServerIndex> {
+    /// No block names a combiner, so each server penalizes those whose turn has timed out for it.
+    fn advance_turns(&self, turns: &mut Turns, elapsed_ms: u64, connected: Signers) {
+        let mut penalties = self.environment.penalties.lock();
+        let mut penalized = penalties.authors.list_servers();
+        if self.is_decryption() {
+            penalties.combiners.list_servers().iter().for_each(|it| _ = penalized.insert(it));
+        }
+        if let Some(server) = turns.advance(elapsed_ms, self.timeout_ms, connected, penalized)
+            && self.is_decryption()
+        {
+            penalties.combiners.add_server(server, self.network.get_config().roster.members.len());
+        }
+    }
+
+    fn find_eligible_sender(
+        &self,
+        query: &JobQuery,
+        contests: &BTreeMap<u32, Contest>,
+    ) -> Option<ServerIndex> {
         let sender = self.network.get_config().roster.find_index(&query.peer)?;
         // Shares for any rows but those of the last hop would decrypt rows that are not mixed.
         let order_index = match (*query.request, self.is_decryption()) {
@@ -260,23 +277,13 @@ impl<E: Runtime> Step<E> {
             ) => slice_index,
             _ => return None,
         };
-        self.has_turn(sender, order_index, turn).then_some(sender)
+        contests.get(&order_index)?.turns.is_eligible(sender).then_some(sender)
     }
 
     async fn take_turn(&self, order_index: u32) -> anyhow::Result<()> {
-        if !self.is_decryption() {
-            return self.author_hop().await;
-        }
-        let mut tips = self.environment.replica.tip.clone();
-        let is_appended = |tip: &Option<Arc<Tip>>| {
-            let batch =
-                tip.as_ref().and_then(|tip| tip.ledger.get_mixing()?.batches.get(&self.id.batch));
-            batch.is_none_or(|batch| batch.appended_slices.contains(&order_index))
-        };
-        tokio::select! {
-            biased;
-            () = tips.wait_for(is_appended).map(drop) => Ok(()),
-            result = self.combine_slice(order_index) => result,
+        match self.is_decryption() {
+            true => self.combine_slice(order_index).await,
+            false => self.author_hop().await,
         }
     }
 
@@ -297,16 +304,16 @@ impl<E: Runtime> Step<E> {
     }
 
     async fn download_output(&self, output: HopOutput) -> anyhow::Result<RowList> {
+        let mut download = RowDownload::new(output.digest, self.batch.count_rows());
         for failure_count in 0.. {
-            let mut sources = self.list_servers_from_own(0).split_off(1);
-            let connected = self.list_connected_servers();
-            sources.retain(|&server| connected.contains(server));
-            sources.sort_by_key(|&server| !output.attesters.contains(server));
-            for server in sources {
-                if let Some(rows) = self.download_rows(server, output.digest, failure_count).await?
-                {
-                    return Ok(rows);
-                }
+            let (mut servers, connected) =
+                (self.list_responders(0).split_off(1), self.list_connected_servers());
+            servers.retain(|&server| connected.contains(server));
+            servers.sort_by_key(|&server| !output.attesters.contains(server));
+            let sources =
+                Vec::from_iter(servers.into_iter().map(|server| self.get_peer_key(server)));
+            if let Some(rows) = download.run(&self.environment, &sources, failure_count).await? {
+                return Ok(rows);
             }
             self.output_loss.notify_one();
             self.environment.sleep(DOWNLOAD_RETRY_INTERVAL).await;
@@ -323,11 +330,5 @@ impl<E: Runtime> Step<E> {
             &self.roster_keys.signing_key,
         );
         self.environment.submit_until_obsolete(report).await
-    }
-}
-
-impl<T> AsRef<[u8]> for BytesOwner<T> {
-    fn as_ref(&self) -> &[u8] {
-        self.1(&self.0)
     }
 }

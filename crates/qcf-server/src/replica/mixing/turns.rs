@@ -23,6 +23,13 @@ const ROW_MS: f64 = 1.0;
 const MIN_FACTOR: f64 = 1.5;
 const INITIAL_FACTOR: f64 = 3.0;
 const MAX_FACTOR: f64 = 12.0;
+/// A hop is late once it has taken this multiple of the median, and these round trips for failed views.
+const LATE_FACTOR: f64 = 1.5;
+const LATE_ROUND_TRIP_COUNT: u64 = 50;
+/// The servers of this many latest turns work on a hop or a slice. An earlier one stops.
+const MAX_ACTIVE_COUNT: usize = 3;
+/// The timeout doubles whenever that many turns have timed out, this often at most.
+const MAX_DOUBLING_COUNT: usize = 3;
 
 /// Derives the timeout of a turn from how long recent hops took.
 pub struct TimeoutEstimator {
@@ -30,6 +37,19 @@ pub struct TimeoutEstimator {
     /// Each hop's duration divided by its expected one, oldest first.
     samples: VecDeque<f64>,
 }
+
+/// The turns for one hop or one slice. They go round `order`, so every server gets one again and again.
+pub struct Turns {
+    order: Vec<ServerIndex>,
+    /// Those of the latest turns, oldest first. They count on through later rounds of `order`.
+    positions: VecDeque<usize>,
+    timeout_count: usize,
+    deadline_ms: u64,
+}
+
+/// The servers that were last too slow in one role, oldest first. Nobody waits for them.
+#[derive(Default)]
+pub struct Penalties(VecDeque<ServerIndex>);
 
 impl TimeoutEstimator {
     pub fn new(round_trip_ms: u64) -> Self {
@@ -44,11 +64,22 @@ impl TimeoutEstimator {
     }
 
     pub fn get_timeout_ms(&self, row_count: usize) -> u64 {
+        let factor = self.find_median().map_or(INITIAL_FACTOR, |median| MEDIAN_FACTOR * median);
+        (factor.clamp(MIN_FACTOR, MAX_FACTOR) * self.get_expected_ms(row_count)).ceil() as u64
+    }
+
+    /// An author that finishes just before each timeout would otherwise keep its turns.
+    pub fn is_late(&self, row_count: usize, duration_ms: u64) -> bool {
+        let excess_ms = duration_ms.saturating_sub(LATE_ROUND_TRIP_COUNT * self.round_trip_ms);
+        self.find_median().is_some_and(|median| {
+            excess_ms as f64 > LATE_FACTOR * median * self.get_expected_ms(row_count)
+        })
+    }
+
+    fn find_median(&self) -> Option<f64> {
         let mut samples = Vec::from(self.samples.clone());
         samples.sort_by(f64::total_cmp);
-        let factor =
-            samples.get(samples.len() / 2).map_or(INITIAL_FACTOR, |median| MEDIAN_FACTOR * median);
-        (factor.clamp(MIN_FACTOR, MAX_FACTOR) * self.get_expected_ms(row_count)).ceil() as u64
+        samples.get(samples.len() / 2).copied()
     }
 
     fn get_expected_ms(&self, row_count: usize) -> f64 {
@@ -56,19 +87,92 @@ impl TimeoutEstimator {
     }
 }
 
-/// Returns all servers, from the one after the last of `authors`. So a silent server costs a batch one
-/// timeout and not one for each hop, and most of a hop's attesters hold its input already.
+impl Turns {
+    pub fn new(order: Vec<ServerIndex>) -> Self {
+        Self { order, positions: VecDeque::new(), timeout_count: 0, deadline_ms: 0 }
+    }
+
+    /// Starts the next turn if the latest has timed out or its server is skipped, and returns the server
+    /// that has timed out. `penalized` are skipped in the first round only.
+    pub fn advance(
+        &mut self,
+        elapsed_ms: u64,
+        timeout_ms: u64,
+        connected: Signers,
+        penalized: Signers,
+    ) -> Option<ServerIndex> {
+        let (latest, length) = (self.positions.back().copied(), self.order.len());
+        let is_awaited = |position: &usize| {
+            let server = self.order[position % length];
+            connected.contains(server) && (*position >= length || !penalized.contains(server))
+        };
+        let awaited = latest.filter(is_awaited);
+        if awaited.is_some() && elapsed_ms < self.deadline_ms {
+            return None;
+        }
+        let start = latest.map_or(0, |position| position + 1);
+        let next = (start..start + 2 * length).find(is_awaited)?;
+        if self.positions.len() == MAX_ACTIVE_COUNT {
+            self.positions.pop_front();
+        }
+        self.positions.push_back(next);
+        self.timeout_count += usize::from(awaited.is_some());
+        let doubling_count = MAX_DOUBLING_COUNT.min(self.timeout_count / MAX_ACTIVE_COUNT);
+        self.deadline_ms = elapsed_ms + (timeout_ms << doubling_count);
+        awaited.map(|position| self.order[position % length])
+    }
+
+    /// Returns whether `server` is to work now.
+    pub fn is_active(&self, server: ServerIndex) -> bool {
+        self.positions.iter().any(|position| self.order[position % self.order.len()] == server)
+    }
+
+    /// Returns whether the jobs of `server` are taken. That includes a server that was skipped or has
+    /// stopped, because it counts its own time and has its own penalties.
+    pub fn is_eligible(&self, server: ServerIndex) -> bool {
+        let count = self.positions.back().map_or(0, |position| position + 1);
+        self.order.iter().take(count).any(|candidate| *candidate == server)
+    }
+}
+
+impl Penalties {
+    /// It holds f servers and half as many more. With f, one honest server's penalty would release a
+    /// faulty one, whose next penalty would release another, and so on through all of them.
+    pub fn add_server(&mut self, server: ServerIndex, server_count: usize) {
+        let fault_count = get_threshold(server_count) - 1;
+        self.remove_server(server);
+        self.0.push_back(server);
+        self.0.drain(..self.0.len().saturating_sub(fault_count + fault_count.div_ceil(2)));
+    }
+
+    pub fn remove_server(&mut self, server: ServerIndex) {
+        self.0.retain(|penalized| *penalized != server);
+    }
+
+    pub fn remove_oldest(&mut self) {
+        self.0.pop_front();
+    }
+
+    pub fn list_servers(&self) -> Signers {
+        self.0.iter().copied().collect()
+    }
+}
+
+/// Returns all servers in the order of the batch, from the one after the last of `authors`. So a silent
+/// server costs a batch one timeout and not one for each hop, and the first hop's attesters are the later
+/// authors.
 pub fn list_hop_order(
     hop: &HopId,
     authors: &[ServerIndex],
     server_count: usize,
 ) -> Vec<ServerIndex> {
-    let rotation = (hop.batch.slot + u64::from(hop.batch.index) + u64::from(hop.attempt))
-        % server_count as u64;
-    let first = authors
-        .last()
-        .map_or(rotation as usize * get_threshold(server_count), |&last| usize::from(last) + 1);
-    (first..first + server_count).map(|index| (index % server_count) as ServerIndex).collect()
+    let mut servers = Vec::from_iter(0..server_count as ServerIndex);
+    servers.sort_by_cached_key(|server| {
+        hash_labeled("qcf-v3-author-order", &(hop.batch, hop.attempt, server)).0
+    });
+    let last_position = servers.iter().position(|server| Some(server) == authors.last());
+    servers.rotate_left(last_position.map_or(0, |position| position + 1));
+    servers
 }
 
 /// Returns all servers, in another order for each slice.
@@ -77,12 +181,6 @@ pub fn list_slice_order(hop: &HopId, slice_index: u32, server_count: usize) -> V
     servers.sort_by_cached_key(|server| {
         hash_labeled("qcf-v3-combiner-order", &(hop, slice_index, server)).0
     });
-    servers
-}
-
-/// Moves the servers that are not `connected` to the end, so that no timeout is spent on a dead one.
-pub fn prefer_connected(mut servers: Vec<ServerIndex>, connected: Signers) -> Vec<ServerIndex> {
-    servers.sort_by_key(|&server| !connected.contains(server));
     servers
 }
 
@@ -107,13 +205,59 @@ mod tests {
     }
 
     #[test]
-    fn hops_rotate_with_the_batch_continue_after_the_last_author_and_skip_dead_servers() {
+    fn a_hop_is_late_long_before_its_timeout() {
+        let mut estimator = TimeoutEstimator::new(100);
+        assert!(!estimator.is_late(80_000, u64::MAX));
+        estimator.record_hop(80_000, 27_000);
+        assert_eq!(estimator.get_timeout_ms(80_000), 121_500);
+        assert_eq!([45_000, 46_000].map(|it| estimator.is_late(80_000, it)), [false, true]);
+    }
+
+    #[test]
+    fn the_order_of_authors_differs_between_batches_and_continues_after_the_last_author() {
         let get_hop = |slot| HopId { batch: BatchId { slot, index: 0 }, attempt: 0, index: 0 };
-        assert_eq!([0, 1, 2].map(|slot| list_hop_order(&get_hop(slot), &[], 7)[0]), [0, 3, 6]);
-        let order = list_hop_order(&get_hop(0), &[1, 4], 7);
-        assert_eq!(
-            prefer_connected(order, Signers::from_iter([0, 1, 2, 3, 6])),
-            [6, 0, 1, 2, 3, 5, 4]
-        );
+        let first_authors = (0..50).map(|slot| list_hop_order(&get_hop(slot), &[], 7)[0]);
+        assert_eq!(Signers::from_iter(first_authors).get_count(), 7);
+        let order = list_hop_order(&get_hop(0), &[], 7);
+        let later_order = list_hop_order(&get_hop(0), &[order[0], order[4]], 7);
+        assert_eq!(later_order, [&order[5..], &order[..5]].concat());
+    }
+
+    #[test]
+    fn three_servers_work_at_most_and_a_penalized_one_gets_a_turn_in_the_second_round() {
+        let mut turns = Turns::new(Vec::from_iter(0..7));
+        let (connected, penalized) = (Signers::from_iter(1..7), Signers::from_iter([2]));
+        let (mut timeouts, mut active_servers) = (Vec::new(), Vec::new());
+        for elapsed_ms in 0..=290 {
+            let server = turns.advance(elapsed_ms, 10, connected, penalized);
+            timeouts.extend(server.map(|server| (elapsed_ms, server)));
+            active_servers = Vec::from_iter((0..7).filter(|&it| turns.is_active(it)));
+            assert!(active_servers.len() <= MAX_ACTIVE_COUNT);
+            assert_eq!(
+                [2, 4].map(|it| turns.is_eligible(it)),
+                [elapsed_ms >= 10, elapsed_ms >= 20]
+            );
+        }
+        assert_eq!(timeouts[..6], [(10, 1), (20, 3), (30, 4), (50, 5), (70, 6), (90, 1)]);
+        assert_eq!(timeouts[6..], [(130, 2), (170, 3), (210, 4), (290, 5)]);
+        assert_eq!(active_servers, [4, 5, 6]);
+    }
+
+    #[test]
+    fn a_turn_ends_at_once_when_its_server_is_penalized_or_disconnects() {
+        let (mut turns, all) = (Turns::new(Vec::from_iter(0..4)), Signers::from_iter(0..4));
+        turns.advance(0, 10, all, Signers::default());
+        assert_eq!(turns.advance(1, 10, all, Signers::from_iter([0])), None);
+        assert!(turns.is_active(1) && !turns.is_active(2));
+        assert_eq!(turns.advance(2, 10, Signers::from_iter([0, 2, 3]), Signers::default()), None);
+        assert!(turns.is_active(2) && !turns.is_eligible(3));
+    }
+
+    #[test]
+    fn penalties_leave_more_than_f_servers_and_release_the_oldest() {
+        let mut penalties = Penalties::default();
+        (0..40).chain([20]).for_each(|server| penalties.add_server(server, 40));
+        penalties.remove_oldest();
+        assert_eq!(penalties.list_servers(), Signers::from_iter((22..40).chain([20])));
     }
 }

@@ -25,7 +25,7 @@ use crate::replica::{
         chain::Chain,
         voter::PROOF_CHECK_SIZE,
     },
-    mixing::JobQuery,
+    mixing::{JobQuery, MixerInput, PartQuery},
     pending::pending_pool::ChainView,
     recovery::block_fetcher::Holders,
     storage::disk::spawn_blocking_task,
@@ -302,17 +302,33 @@ impl<E: Runtime> Replica<E> {
                 list_transactions(&self.chain, &digest, &indexes)
             }
             Query::Mixing(request) => {
-                if self.job_queries.try_send(JobQuery { peer, id, request }).is_ok() {
-                    return Ok(Dispatch::Done(Checked::Nothing));
-                }
-                None
+                let input = MixerInput::Job(JobQuery { peer, id, request });
+                return Ok(self.pass_to_mixer(peer, id, kind, input));
             }
-            Query::Summary | Query::Pages(_) | Query::Extent { .. } | Query::Blob { .. } => {
+            Query::Blob { digest, offset } => {
+                let input = MixerInput::Part(PartQuery { peer, id, digest, offset });
+                return Ok(self.pass_to_mixer(peer, id, kind, input));
+            }
+            Query::Summary | Query::Pages(_) | Query::Extent { .. } => {
                 let (peers, replica) = (self.peers.clone(), self.handle.clone());
                 return Ok(Dispatch::Run(Job::Read { id, query, peer, peers, replica }));
             }
         };
         Ok(Dispatch::Done(Checked::Responded(kind, self.peers.send_response(peer, id, response))))
+    }
+
+    /// The mixer answers the query `id`, unless its queue is full.
+    fn pass_to_mixer(
+        &self,
+        peer: PeerKey,
+        id: u64,
+        kind: QueryKind,
+        input: MixerInput,
+    ) -> Dispatch {
+        Dispatch::Done(match self.mixer_inputs.try_send(input) {
+            Ok(()) => Checked::Nothing,
+            Err(_) => Checked::Responded(kind, self.peers.send_response(peer, id, None)),
+        })
     }
 
     fn create_status(&self, peer: &PeerKey, peer_epoch: u64) -> Box<PeerStatus> {

@@ -13,7 +13,6 @@ use qcf_protocol::{
 use super::{
     Peers, PendingQuery,
     admission::Violation,
-    costs,
     messages::{
         PendingMessage, ProposalMessage, Query, QueryKind, QueryResponse, RecoveryMessage,
         decode_message,
@@ -38,7 +37,7 @@ pub enum Job {
         sent_ms: u64,
         known_height: u64,
     },
-    /// Answers a query for pages, an extent, a blob or a summary.
+    /// Answers a query for pages, an extent or a summary.
     Read {
         id: u64,
         query: Query,
@@ -102,11 +101,6 @@ impl Job {
                     Query::Pages(requests) => read_pages(&replica.store, &requests)?,
                     Query::Extent { extent, length } => {
                         read_extent(&replica.store, extent, length)?
-                    }
-                    Query::Blob { digest, offset } => {
-                        let part = replica.blobs.read_part(&digest, offset)?;
-                        costs::record_disk_reads(1, part.as_ref().map_or(0, Vec::len));
-                        Some(QueryResponse::Blob(part))
                     }
                     _ => replica.get_tip().map(|tip| create_summary(&tip)),
                 };

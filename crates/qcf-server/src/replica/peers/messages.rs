@@ -25,7 +25,10 @@ use qcf_store::{ExtentId, MAX_COPY_SIZE};
 
 use crate::ledger::Summary;
 pub use crate::ledger::{RecordKey, to_record_key};
-pub use crate::replica::mixing::{BLOB_PART_SIZE, BlobReference, JobRequest, JobResult};
+pub use crate::replica::mixing::{
+    BLOB_PART_SIZE, BlobReference, ClaimedValue, JobRequest, JobResult, SLICE_DIGESTS_OFFSET,
+    SliceClaim,
+};
 pub use crate::replica::recovery::transfer::{MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT};
 
 /// The submissions, the transactions and the groups in one gossip message, which the event loop takes in one step.
@@ -148,7 +151,8 @@ pub enum Query {
     },
     /// Answered once the job is done.
     Mixing(Box<JobRequest>),
-    /// The [`BLOB_PART_SIZE`] bytes from `offset` on, or as many as there are.
+    /// The [`BLOB_PART_SIZE`] bytes from `offset` on, or as many as there are. At
+    /// [`SLICE_DIGESTS_OFFSET`], a hop's output has the digests of its slices.
     Blob {
         digest: Digest,
         offset: u64,

@@ -16,8 +16,10 @@ use qcf_testing::{
     disk::list_tree,
 };
 
-/// Two of 7 servers, which follow each other in the order of authors and of attesters.
-const LIARS: [usize; 2] = [0, 1];
+use super::evidence::{list_faults, start_batches};
+
+/// Two of 7 servers.
+pub const LIARS: [usize; 2] = [0, 1];
 /// The first timeout of a turn in a small batch.
 const TURN_MS: u64 = 3100;
 
@@ -99,16 +101,9 @@ fn a_batch_finishes_beside_faulty_attesters_share_providers_and_holders_of_outpu
     for fault in ResponseFault::ALL {
         Setup::for_mixing(7).run(async |cluster| {
             LIARS.into_iter().for_each(|it| cluster.add_attack(it, FaultyResponder::new(fault)));
-            // The first authors of these batches are the servers 0, 6 and 5.
-            let terms = cluster.get_send_terms().await;
-            let first_slot = terms.get_open_slots(&cluster.network).start + 2;
-            for slot in (first_slot..first_slot + 7).filter(|slot| [0, 2, 4].contains(&(slot % 7)))
-            {
-                let send = cluster.create_send(&terms, &[slot]);
-                cluster.sends.push(send);
-            }
-            cluster.wait_for_acceptances(2000).await;
+            start_batches(cluster, 7).await;
             println!("{fault:?}: {} ms", check_deliveries(cluster).await);
+            assert_eq!(list_faults(cluster), [].into(), "{fault:?} has no valid signature");
         });
     }
 }

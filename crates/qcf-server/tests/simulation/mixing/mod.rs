@@ -1,8 +1,10 @@
 //! The servers accept envelopes, shuffle them and decrypt them.
 
 mod byzantine;
+mod evidence;
 mod faults;
 mod invalid_transactions;
+mod stalls;
 mod submissions;
 
 use qcf_protocol::mixing::TableKind;

@@ -10,7 +10,10 @@ use qcf_protocol::{
 };
 use qcf_server::replica::messages::{JobRequest, JobResult, Query, QueryResponse, RecoveryMessage};
 
-use super::{ACTION_INTERVAL_MS, BatchStep, Timer, create_blob_response, decode_recovery_message};
+use super::{
+    ACTION_INTERVAL_MS, BatchStep, Timer, create_blob_response, decode_recovery_message,
+    is_hop_request,
+};
 use crate::{byzantine::Attack, cluster::Cluster, network::Message};
 
 /// No replica's query has an id from this one on, except with negligible probability.
@@ -123,12 +126,7 @@ impl Attack for FaultyAuthor {
 
     fn alter_sent(&mut self, _cluster: &mut Cluster, message: Message) -> Option<Message> {
         // Attesters run one job for each author, so the replica's own hop would take its place.
-        let is_own_hop = matches!(
-            decode_recovery_message(&message),
-            Some(RecoveryMessage::Query(_, Query::Mixing(request)))
-                if matches!(*request, JobRequest::AttestHop(_))
-        );
-        (!is_own_hop).then_some(message)
+        (!is_hop_request(&message)).then_some(message)
     }
 
     fn alter_received(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {

@@ -1,8 +1,9 @@
 //! A combiner that asks for shares at every step of the oldest batch, and certifies invented plaintexts.
+//! It authors no hop.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use qcf_crypto::{hash::hash_parts, multisig::Signature};
+use qcf_crypto::multisig::Signature;
 use qcf_mixnet::CheckShare;
 use qcf_protocol::{
     ServerIndex,
@@ -10,12 +11,13 @@ use qcf_protocol::{
     mixing::{Attestations, HopId, SliceCertificate, SliceResult, Transaction, get_threshold},
 };
 use qcf_server::replica::messages::{
-    BlobReference, JobRequest, JobResult, Query, QueryResponse, RecoveryMessage,
+    BlobReference, ClaimedValue, JobRequest, JobResult, Query, QueryResponse, RecoveryMessage,
+    SliceClaim,
 };
 
 use super::{
     ACTION_INTERVAL_MS, BatchStep, Timer, create_blob_response, decode_recovery_message,
-    step::invent_plaintexts,
+    is_hop_request, step::invent_plaintexts,
 };
 use crate::{byzantine::Attack, cluster::Cluster, network::Message};
 
@@ -36,6 +38,7 @@ pub struct FaultyCombiner {
 struct Claim {
     hop: HopId,
     plaintexts: Vec<u8>,
+    reference: BlobReference,
     result: SliceResult,
     attestations: BTreeMap<ServerIndex, (Signature, CheckShare)>,
 }
@@ -48,14 +51,16 @@ impl Claim {
         let signature = cluster.keys.servers[server].signing_key.sign(&result.encode_attestation());
         let share = step.create_check_share(cluster, server, &slice, &plaintexts);
         let attestations = share.map(|it| (it.server, (signature, it))).into_iter().collect();
-        Some(Self { hop: step.hop, plaintexts: encode(&plaintexts), result, attestations })
-    }
-
-    fn get_reference(&self) -> BlobReference {
-        BlobReference {
-            digest: hash_parts(&[&self.plaintexts]),
-            size: self.plaintexts.len() as u32,
-        }
+        let (plaintexts, digest) = (encode(&plaintexts), result.statement.plaintexts_digest);
+        let claim = SliceClaim {
+            context: result.statement.context,
+            key_set_digest: step.get_key_set_digest(),
+            server: cluster.find_roster_index(server)?,
+            value: ClaimedValue::Plaintexts(digest),
+        };
+        let signature = claim.sign(&cluster.keys.servers[server].signing_key);
+        let reference = BlobReference { digest, size: plaintexts.len() as u32, signature };
+        Some(Self { hop: step.hop, plaintexts, reference, result, attestations })
     }
 
     fn create_certificate(&self, threshold: usize) -> Option<Transaction> {
@@ -85,7 +90,7 @@ impl Attack for FaultyCombiner {
                 .map(|(hop, slice_index)| JobRequest::CreateShares { hop, slice_index }),
         );
         if let Some(claim) = &self.claim {
-            let plaintexts = claim.get_reference();
+            let plaintexts = claim.reference;
             requests.push(JobRequest::AttestSlice { hop, slice_index: 0, plaintexts });
             if let Some(certificate) = claim.create_certificate(threshold) {
                 cluster.gossip_transaction(server, certificate);
@@ -103,14 +108,14 @@ impl Attack for FaultyCombiner {
             Some(RecoveryMessage::Query(_, Query::Mixing(request)))
                 if matches!(*request, JobRequest::AttestSlice { .. })
         );
-        (!is_own_slice).then_some(message)
+        (!is_own_slice && !is_hop_request(&message)).then_some(message)
     }
 
     fn alter_received(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
         match decode_recovery_message(&message) {
             Some(RecoveryMessage::Query(id, Query::Blob { digest, offset }))
                 if let Some(claim) = &self.claim
-                    && claim.get_reference().digest == digest =>
+                    && claim.reference.digest == digest =>
             {
                 cluster.answer_query(&message, id, create_blob_response(&claim.plaintexts, offset))
             }
@@ -120,7 +125,7 @@ impl Attack for FaultyCombiner {
             {
                 let Some(QueryResponse::Mixing(result)) = response else { return None };
                 self.granted_requests.borrow_mut().push(request);
-                if let JobResult::SliceAttested(signature, share) = *result {
+                if let JobResult::SliceAttested(signature, share, _) = *result {
                     let claim = self.claim.as_mut().filter(|it| it.hop == request.get_hop())?;
                     claim.attestations.insert(share.server, (signature, share));
                 }

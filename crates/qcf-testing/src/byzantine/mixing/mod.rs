@@ -33,9 +33,12 @@ use crate::{cluster::Cluster, network::Message};
 /// The interval at which an attack repeats its queries and transactions.
 const ACTION_INTERVAL_MS: u64 = 200;
 
-/// Reports each hop's output as lost.
+/// Reports each hop's output as lost, and authors none.
 #[derive(Default)]
 pub struct FalseLossReports(Timer);
+
+/// Votes, and otherwise takes no part in hops or in decryption.
+pub struct StalledMixer;
 
 #[derive(Default)]
 struct Timer {
@@ -49,6 +52,25 @@ impl Attack for FalseLossReports {
             && let Some(report) = cluster.sign_statement(server, Statement::OutputLost(step.hop))
         {
             cluster.gossip_transaction(server, report);
+        }
+    }
+
+    fn alter_sent(&mut self, _cluster: &mut Cluster, message: Message) -> Option<Message> {
+        (!is_hop_request(&message)).then_some(message)
+    }
+}
+
+impl Attack for StalledMixer {
+    fn alter_sent(&mut self, _cluster: &mut Cluster, message: Message) -> Option<Message> {
+        match decode_recovery_message(&message) {
+            Some(
+                RecoveryMessage::Query(_, Query::Mixing(_))
+                | RecoveryMessage::Response(
+                    _,
+                    Some(QueryResponse::Mixing(_) | QueryResponse::Blob(_)),
+                ),
+            ) => None,
+            _ => Some(message),
         }
     }
 }
@@ -98,6 +120,13 @@ impl Cluster {
 /// Returns `None` if `message` is on another channel.
 pub fn decode_recovery_message(message: &Message) -> Option<RecoveryMessage> {
     (message.channel == Channel::Recovery).then(|| decode_message(&message.bytes))?
+}
+
+fn is_hop_request(message: &Message) -> bool {
+    matches!(
+        decode_recovery_message(message),
+        Some(RecoveryMessage::Query(_, Query::Mixing(request))) if matches!(*request, JobRequest::AttestHop(_))
+    )
 }
 
 fn create_blob_response(blob: &[u8], offset: u64) -> QueryResponse {

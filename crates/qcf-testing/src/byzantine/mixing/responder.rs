@@ -17,7 +17,7 @@ pub enum ResponseFault {
     SilentJobs,
     /// It attests with a signature of another message, and offers more shares than a slice has.
     ForgedJobResults,
-    /// Its signature of a slice is valid, and its share is not.
+    /// Its signature of a slice is valid, and its share is not the one that it has signed.
     InvalidCheckShares,
     /// It attests, and answers no query for a blob.
     SilentBlobs,
@@ -27,6 +27,8 @@ pub enum ResponseFault {
     CorruptedBlobs,
     /// Likewise, and each part is late.
     LateCorruptedBlobs,
+    /// Each part is valid and late.
+    LateBlobs,
 }
 
 pub struct FaultyResponder {
@@ -36,7 +38,7 @@ pub struct FaultyResponder {
 }
 
 impl ResponseFault {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::SilentJobs,
         Self::ForgedJobResults,
         Self::InvalidCheckShares,
@@ -44,6 +46,7 @@ impl ResponseFault {
         Self::WithheldBlobs,
         Self::CorruptedBlobs,
         Self::LateCorruptedBlobs,
+        Self::LateBlobs,
     ];
 }
 
@@ -73,17 +76,18 @@ impl Attack for FaultyResponder {
                 return None;
             }
             (ForgedJobResults, QueryResponse::Mixing(result)) => match &mut **result {
-                JobResult::HopAttested(signature) | JobResult::SliceAttested(signature, _) => {
+                JobResult::HopAttested(signature) | JobResult::SliceAttested(signature, ..) => {
                     *signature = cluster.keys.servers[message.sender].signing_key.sign(b"forged")
                 }
                 JobResult::Shares(reference) => reference.size = u32::MAX,
             },
             (InvalidCheckShares, QueryResponse::Mixing(result)) => {
-                if let JobResult::SliceAttested(_, share) = &mut **result {
+                if let JobResult::SliceAttested(_, share, _) = &mut **result {
                     share.point =
                         qcf_mixnet::ReceiverSecret::generate(&mut cluster.rng).get_point();
                 }
             }
+            (LateBlobs, QueryResponse::Blob(_)) => {}
             (WithheldBlobs, QueryResponse::Blob(part)) => *part = None,
             (CorruptedBlobs | LateCorruptedBlobs, QueryResponse::Blob(Some(part)))
                 if !part.is_empty() =>
@@ -94,7 +98,7 @@ impl Attack for FaultyResponder {
             _ => return Some(message),
         }
         message.bytes = encode_message(&RecoveryMessage::Response(id, Some(response)));
-        if self.fault != LateCorruptedBlobs {
+        if !matches!(self.fault, LateCorruptedBlobs | LateBlobs) {
             return Some(message);
         }
         self.delayed.push_back((cluster.get_time_ms() + PART_DELAY_MS, message));

@@ -42,6 +42,10 @@ impl BatchStep {
         Self::find(cluster, cluster.get_mixing_state())
     }
 
+    pub(super) fn get_key_set_digest(&self) -> qcf_protocol::Digest {
+        self.key_set.get_digest()
+    }
+
     /// Returns `None` if no server has the rows.
     pub(super) fn read_input(&self, cluster: &Cluster) -> Option<DecodedRows> {
         let batch = &self.state.batches[&self.hop.batch];

@@ -31,7 +31,7 @@ pub enum Lane {
     RecoveryChecks,
     /// The proofs of gossiped transactions.
     TransactionChecks,
-    /// Queries for pages, summaries and blobs.
+    /// Queries for pages, summaries and blobs. The mixer paces the answers for blobs.
     Reads,
 }
 

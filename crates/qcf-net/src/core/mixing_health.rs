@@ -1,0 +1,181 @@
+//! How the servers' mixing is doing, from their reports. No report is proven, so one server's word
+//! decides nothing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use qcf_protocol::{
+    Request, ServerIndex,
+    mixing::{
+        BatchProgress, MixingReport, MixingRequest, MixingResponse, ProofKind, get_threshold,
+    },
+};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::{Core, HealthState, NetworkHealth, envelope_upload::to_mixing_response};
+
+/// The result of [`Core::check_mixing`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MixingHealth {
+    /// The servers that answered.
+    pub report_count: usize,
+    /// `None` before the first key.
+    pub key_age_ms: Option<u64>,
+    /// The unfinished ones, oldest first.
+    pub batches: Vec<BatchHealth>,
+    /// Those that f + 1 servers report, and so an honest one.
+    pub faulty_servers: Vec<FaultyServer>,
+    /// The servers that report an invalid proof of any other server. They may lie, so it is not named.
+    pub unconfirmed_reporters: Vec<ServerIndex>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BatchHealth {
+    pub slot: u64,
+    pub index: u16,
+    #[serde(flatten)]
+    pub progress: BatchProgress,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FaultyServer {
+    pub index: ServerIndex,
+    pub reporter_count: usize,
+    /// The kind that most of them report.
+    pub proof: ProofKind,
+}
+
+impl Core {
+    /// Asks each server that is reachable in `health`. Returns `None` if the servers do not mix, or fewer
+    /// than 2f + 1 answer, most of which could lie.
+    pub async fn check_mixing(
+        &self,
+        health: &NetworkHealth,
+        probe_timeout: Duration,
+    ) -> Option<MixingHealth> {
+        let (network, operation) = (self.get_network(), self.start_operation());
+        network.get_config().parameters.has_server_mixing.then_some(())?;
+        let request = Request::Mixing(Box::new(MixingRequest::Report(health.epoch)));
+        let request_report = async |server| {
+            let response = timeout(probe_timeout, operation.call(server, &request)).await.ok()?;
+            match to_mixing_response(response.ok()?).ok()? {
+                MixingResponse::Report(report) => Some((server, report)),
+                _ => None,
+            }
+        };
+        let servers = health.servers.iter().filter(|it| it.state != HealthState::Unreachable);
+        let reports = join_all(servers.map(|server| request_report(server.index))).await;
+        merge_reports(&Vec::from_iter(reports.into_iter().flatten()), health.servers.len())
+    }
+}
+
+/// Each value is the median, which lies between those of two honest servers.
+fn merge_reports(
+    reports: &[(ServerIndex, MixingReport)],
+    server_count: usize,
+) -> Option<MixingHealth> {
+    let threshold = get_threshold(server_count);
+    (reports.len() >= 2 * threshold - 1).then_some(())?;
+    let batches: Vec<BTreeMap<_, _>> =
+        reports.iter().map(|(_, report)| report.batches.iter().copied().collect()).collect();
+    let ids = BTreeSet::from_iter(batches.iter().flat_map(BTreeMap::keys));
+    let batches = ids.into_iter().filter_map(|id| {
+        let list = Vec::from_iter(batches.iter().map(|batches| batches.get(id)));
+        let progress = BatchProgress {
+            stage: find_field_median(&list, |it| it.stage)?,
+            hop_count: find_field_median(&list, |it| it.hop_count)?,
+            appended_slice_count: find_field_median(&list, |it| it.appended_slice_count)?,
+            slice_count: find_field_median(&list, |it| it.slice_count)?,
+            envelope_count: find_field_median(&list, |it| it.envelope_count)?,
+            age_ms: find_field_median(&list, |it| it.age_ms)?,
+        };
+        Some(BatchHealth { slot: id.slot, index: id.index, progress })
+    });
+    let mut accusations = BTreeMap::<ServerIndex, BTreeSet<(ProofKind, ServerIndex)>>::new();
+    for (reporter, report) in reports {
+        for &(index, kind) in &report.faults {
+            accusations.entry(index).or_default().insert((kind, *reporter));
+        }
+    }
+    let (mut faulty_servers, mut unconfirmed_reporters) = (Vec::new(), BTreeSet::new());
+    for (index, list) in accusations {
+        let reporters = BTreeSet::from_iter(list.iter().map(|(_, reporter)| *reporter));
+        let count_reports = |kind: &ProofKind| list.iter().filter(|it| it.0 == *kind).count();
+        match list.iter().map(|(kind, _)| *kind).max_by_key(count_reports) {
+            Some(proof) if reporters.len() >= threshold => {
+                faulty_servers.push(FaultyServer { index, reporter_count: reporters.len(), proof })
+            }
+            _ => unconfirmed_reporters.extend(reporters),
+        }
+    }
+    Some(MixingHealth {
+        report_count: reports.len(),
+        key_age_ms: find_median(reports.iter().map(|(_, report)| report.key_age_ms)),
+        batches: batches.collect(),
+        faulty_servers,
+        unconfirmed_reporters: unconfirmed_reporters.into_iter().collect(),
+    })
+}
+
+fn find_field_median<T: Ord + Copy>(
+    list: &[Option<&BatchProgress>],
+    get_field: fn(&BatchProgress) -> T,
+) -> Option<T> {
+    find_median(list.iter().map(|progress| progress.map(get_field)))
+}
+
+fn find_median<T: Ord + Copy>(values: impl Iterator<Item = Option<T>>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort();
+    *values.get(values.len() / 2)?
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::mixing::{BatchId, BatchStage};
+
+    use super::*;
+
+    const PROGRESS: BatchProgress = BatchProgress {
+        stage: BatchStage::Shuffling,
+        hop_count: 3,
+        appended_slice_count: 0,
+        slice_count: 17,
+        envelope_count: 5,
+        age_ms: 9000,
+    };
+
+    #[test]
+    fn thirteen_liars_frame_no_server_and_neither_invent_nor_hide_nor_alter_a_batch() {
+        let get_id = |slot| BatchId { slot, index: 0 };
+        let honest = MixingReport {
+            batches: vec![(get_id(1), PROGRESS)],
+            key_age_ms: Some(5),
+            faults: vec![(0, ProofKind::Hop)],
+        };
+        let altered = BatchProgress { age_ms: u64::MAX, hop_count: 0, ..PROGRESS };
+        for batches in [vec![], vec![(get_id(1), altered)], vec![(get_id(2), PROGRESS); 40]] {
+            let faults = [(20, ProofKind::Hop), (20, ProofKind::Share), (0, ProofKind::Dealing)];
+            let lie = MixingReport { batches, key_age_ms: Some(99), faults: faults.repeat(40) };
+            let get_report = |index| (index, if index < 13 { lie.clone() } else { honest.clone() });
+            let reports = Vec::from_iter((0..27).map(get_report));
+            let expected = MixingHealth {
+                report_count: 27,
+                key_age_ms: Some(5),
+                batches: vec![BatchHealth { slot: 1, index: 0, progress: PROGRESS }],
+                faulty_servers: vec![FaultyServer {
+                    index: 0,
+                    reporter_count: 27,
+                    proof: ProofKind::Hop,
+                }],
+                unconfirmed_reporters: (0..13).collect(),
+            };
+            assert_eq!(merge_reports(&reports, 40), Some(expected));
+            assert_eq!(merge_reports(&reports[..26], 40), None);
+        }
+    }
+}

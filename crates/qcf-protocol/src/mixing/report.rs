@@ -1,0 +1,85 @@
+//! What one server reports about mixing. Nothing in it is proven.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::BatchId;
+use crate::ServerIndex;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MixingReport {
+    /// The unfinished ones, oldest first.
+    pub batches: Vec<(BatchId, BatchProgress)>,
+    /// Of the latest key.
+    pub key_age_ms: Option<u64>,
+    /// The servers whose signature on an invalid proof this one has seen since it started.
+    pub faults: Vec<(ServerIndex, ProofKind)>,
+}
+
+/// A later state of one attempt is greater.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct BatchProgress {
+    pub stage: BatchStage,
+    pub hop_count: u16,
+    pub appended_slice_count: u32,
+    pub slice_count: u32,
+    pub envelope_count: u32,
+    /// The agreed time since it closed, or 0.
+    pub age_ms: u64,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum BatchStage {
+    Open,
+    Shuffling,
+    /// It has all its hops, and waits for an older batch or for its slot to begin.
+    Waiting,
+    Decrypting,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ProofKind {
+    Hop,
+    /// A list of decryption shares, or a check share.
+    Share,
+    Combination,
+    Dealing,
+}

@@ -1,0 +1,74 @@
+//! What connected servers cost that stall or trickle.
+
+use qcf_server::replica::messages::{QueryResponse, RecoveryMessage};
+use qcf_testing::{
+    byzantine::mixing::{
+        BatchStep, FaultyResponder, ResponseFault, StalledMixer, decode_recovery_message,
+    },
+    cluster::{Cluster, Setup},
+};
+
+use super::{byzantine::LIARS, evidence::start_batches};
+
+/// The least timeout of a turn in a small batch.
+const MIN_TIMEOUT_MS: u64 = 1500;
+
+#[test]
+fn stalling_servers_delay_the_first_batches_and_few_later_ones() {
+    let run_batches = |stalling_servers: &[usize]| {
+        let mut durations_ms = Vec::new();
+        Setup::for_mixing(7).run(async |cluster| {
+            stalling_servers.iter().for_each(|&server| cluster.add_attack(server, StalledMixer));
+            for _ in 0..12 {
+                durations_ms.push(run_batch(cluster).await);
+            }
+        });
+        println!("{stalling_servers:?}: {durations_ms:?}");
+        durations_ms
+    };
+    let limit_ms = run_batches(&[]).into_iter().max().unwrap() + MIN_TIMEOUT_MS / 3;
+    let durations_ms = run_batches(&LIARS);
+    assert!(durations_ms[..6].iter().any(|&duration_ms| duration_ms > limit_ms));
+    assert!(durations_ms[6..].iter().filter(|&&duration_ms| duration_ms > limit_ms).count() <= 1);
+}
+
+/// Each part of the two takes 3.7 s, so asking one holder after the other takes 7.4 s.
+#[test]
+fn a_server_downloads_an_output_past_slow_and_lying_attesters() {
+    // 1,250 rows of cover are two slices.
+    Setup { cover_per_mailbox_per_hour: 900_000, ..Setup::for_mixing(7) }.run(async |cluster| {
+        start_batches(cluster, 1).await;
+        let is_shuffled =
+            |it: &Cluster| BatchStep::find_committed(it).is_some_and(|it| it.is_decryption);
+        cluster.wait_until("the batch is shuffled", 30_000, is_shuffled).await;
+        let batch = cluster.get_mixing_state().batches.pop_first().unwrap().1;
+        assert_eq!(batch.count_slices(), 2);
+        let output = batch.output.unwrap();
+        let faults = [ResponseFault::LateCorruptedBlobs, ResponseFault::LateBlobs];
+        for (server, fault) in output.attesters.iter().zip(faults) {
+            cluster.add_attack(server.into(), FaultyResponder::new(fault));
+        }
+        let attesters = Vec::from_iter(output.attesters.iter().map(usize::from));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+            if !attesters.contains(&message.sender)
+                && let Some(RecoveryMessage::Response(_, Some(QueryResponse::Mixing(_)))) =
+                    decode_recovery_message(&message)
+            {
+                _ = sender.send(());
+            }
+            Some(message)
+        }));
+        let has_shares = |_: &Cluster| receiver.try_recv().is_ok();
+        let duration_ms = cluster.wait_until("another server gives shares", 3500, has_shares).await;
+        println!("{duration_ms} ms, and then {} ms", cluster.wait_for_deliveries(60_000).await);
+    });
+}
+
+/// Returns the time from the close of a new batch to its last slice.
+async fn run_batch(cluster: &mut Cluster) -> u64 {
+    start_batches(cluster, 1).await;
+    let is_closed = |cluster: &Cluster| BatchStep::find_committed(cluster).is_some();
+    cluster.wait_until("the batch is closed", 5000, is_closed).await;
+    cluster.wait_for_deliveries(120_000).await
+}

@@ -1,0 +1,60 @@
+//! The part of `qcf status` about mixing by the servers.
+
+use qcf_client::core::{BatchHealth, MixingHealth, ServerHealth};
+use qcf_protocol::mixing::{BatchStage, get_threshold};
+
+use crate::terminal::format_table;
+
+pub fn describe_mixing(mixing: Option<&MixingHealth>, servers: &[ServerHealth]) -> String {
+    let Some(mixing) = mixing else {
+        return "Too few servers report on their mixing.".to_owned();
+    };
+    let key = match mixing.key_age_ms {
+        Some(age_ms) => format!("The mixing key is {} s old.", age_ms / 1000),
+        None => "The servers have no mixing key yet, so requests are refused.".to_owned(),
+    };
+    let mut text = if mixing.batches.is_empty() {
+        format!("{key} No batch is unfinished.")
+    } else {
+        let heading = ["SLOT", "BATCH", "ENVELOPES", "STAGE", "CLOSED"].map(String::from).into();
+        let rows = mixing.batches.iter().map(|it| format_row(it, get_threshold(servers.len())));
+        format!("{}\n\n{key}", format_table(&Vec::from_iter([heading].into_iter().chain(rows))))
+    };
+    for server in &mixing.faulty_servers {
+        let proof = format!("{:?}", server.proof).to_lowercase();
+        text += &format!(
+            "\nServer {} has signed an invalid {proof}, as {} servers report.",
+            server.index, server.reporter_count
+        );
+    }
+    if !mixing.unconfirmed_reporters.is_empty() {
+        let indexes = Vec::from_iter(mixing.unconfirmed_reporters.iter().map(u16::to_string));
+        text += &format!(
+            "\nThese servers report an invalid proof that too few others confirm: {}. Ask their operators.",
+            indexes.join(", ")
+        );
+    }
+    text
+}
+
+fn format_row(
+    BatchHealth { slot, index, progress }: &BatchHealth,
+    hop_count: usize,
+) -> Vec<String> {
+    let stage = match progress.stage {
+        BatchStage::Open => "open".to_owned(),
+        BatchStage::Shuffling => format!("shuffling, {} of {hop_count} hops", progress.hop_count),
+        BatchStage::Waiting => "shuffled, waiting".to_owned(),
+        BatchStage::Decrypting => {
+            format!(
+                "decrypting, {} of {} slices",
+                progress.appended_slice_count, progress.slice_count
+            )
+        }
+    };
+    let age = match progress.stage {
+        BatchStage::Open => "-".to_owned(),
+        _ => format!("{} s ago", progress.age_ms / 1000),
+    };
+    vec![slot.to_string(), index.to_string(), progress.envelope_count.to_string(), stage, age]
+}
