@@ -48,7 +48,6 @@ struct Scenario<'a> {
     /// The servers that lead none of the next views. Each sends one message, with a full budget.
     senders: Vec<ServerIndex>,
     next_view: u64,
-    offered_blob: Option<Arc<Bytes>>,
 }
 
 #[test]
@@ -64,8 +63,7 @@ fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
             .await;
         let leaders: Vec<_> = (3..12).map(|view| harness.get_leader(view)).collect();
         let senders = (1..SERVER_COUNT as u16).filter(|index| !leaders.contains(index)).collect();
-        let mut scenario =
-            Scenario { harness, committed, senders, next_view: 3, offered_blob: None };
+        let mut scenario = Scenario { harness, committed, senders, next_view: 3 };
 
         let mut errors = Vec::new();
         for (name, kind) in list_message_kinds() {
@@ -357,16 +355,7 @@ impl Scenario<'_> {
                 hop: HopId { batch: BatchId::default(), attempt: 0, index: 0 },
                 slice_index: 0,
             })),
-            QueryKind::Blob => {
-                let blob = self
-                    .harness
-                    .replica
-                    .handle
-                    .blobs
-                    .offer_blob(digest, vec![0; BLOB_PART_SIZE].into());
-                self.offered_blob = Some(blob);
-                Query::Blob { digest, offset: 0 }
-            }
+            QueryKind::Blob => Query::Blob { digest, offset: 0 },
             QueryKind::Transactions => {
                 let body = Body { transactions: create_largest_transactions(), ..Body::default() };
                 let indexes = (0..body.transactions.len() as u32).collect();
