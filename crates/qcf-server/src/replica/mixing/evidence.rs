@@ -31,7 +31,8 @@ pub enum ClaimedValue {
     Shares(Digest),
     /// As in [`SliceStatement::plaintexts_digest`].
     Plaintexts(Digest),
-    CheckShare(SliceStatement, CheckShare),
+    /// The result of [`hash_check_share`].
+    CheckShare(Digest),
 }
 
 /// A claim whose signature is valid.
@@ -57,6 +58,8 @@ pub enum Evidence {
     },
     CheckShare {
         claim: SignedClaim,
+        statement: SliceStatement,
+        share: CheckShare,
     },
     /// A block holds the certificate of other plaintexts for the same slice.
     Combination {
@@ -107,7 +110,7 @@ impl Evidence {
     fn get_fault(&self) -> (ServerIndex, ProofKind) {
         match self {
             Self::Hop { hop, .. } => (hop.statement.author, ProofKind::Hop),
-            Self::Shares { claim, .. } | Self::CheckShare { claim } => {
+            Self::Shares { claim, .. } | Self::CheckShare { claim, .. } => {
                 (claim.claim.server, ProofKind::Share)
             }
             Self::Combination { claim, .. } => (claim.claim.server, ProofKind::Combination),
@@ -143,6 +146,10 @@ impl FaultLog {
     pub fn get_count(&self) -> u64 {
         self.count
     }
+}
+
+pub fn hash_check_share(statement: &SliceStatement, share: &CheckShare) -> Digest {
+    hash_labeled("qcf-v3-check-share", &(statement, share))
 }
 
 pub fn hash_share_list(list: &ShareList) -> Digest {

@@ -19,7 +19,9 @@ use qcf_protocol::{
 use super::{
     JobRequest, JobResult,
     blobs::OfferedBlob,
-    evidence::{ClaimedValue, Evidence, SignedClaim, SliceClaim, hash_share_list},
+    evidence::{
+        ClaimedValue, Evidence, SignedClaim, SliceClaim, hash_check_share, hash_share_list,
+    },
     jobs::{BlobReference, JobOutput},
     step::Step,
 };
@@ -86,7 +88,7 @@ impl<E: Runtime> Step<E> {
                 else {
                     return Ok(None);
                 };
-                let value = ClaimedValue::CheckShare(statement, share);
+                let value = ClaimedValue::CheckShare(hash_check_share(&statement, &share));
                 let Some(claim) = self.verify_claim(server, index, value, claim_signature).await?
                 else {
                     return Ok(None);
@@ -95,7 +97,10 @@ impl<E: Runtime> Step<E> {
                     (self.environment.clone(), self.network.clone(), self.key_set.clone());
                 let verify = move || {
                     if share.server != server || statement.verify_share(&key_set, &share).is_err() {
-                        environment.report_evidence(&network, Evidence::CheckShare { claim });
+                        environment.report_evidence(
+                            &network,
+                            Evidence::CheckShare { claim, statement, share },
+                        );
                         return Ok(None);
                     }
                     let is_valid =
@@ -155,7 +160,8 @@ impl<E: Runtime> Step<E> {
         if self.environment.hooks.has_mixing_fault(MixingFault::InvalidCheckShares) {
             share.point = statement.ephemeral_sum;
         }
-        let claim_signature = self.sign_claim(index, ClaimedValue::CheckShare(statement, share));
+        let claim_signature =
+            self.sign_claim(index, ClaimedValue::CheckShare(hash_check_share(&statement, &share)));
         Ok(Some((JobResult::SliceAttested(signature, share, claim_signature), None)))
     }
 

@@ -60,7 +60,7 @@ pub struct Step<E: Runtime> {
 
 enum Completion {
     Nothing,
-    Job(JobKey, Option<JobOutput>),
+    Job(JobKey, Box<Option<JobOutput>>),
 }
 
 /// The hop, or one slice that is not appended.
@@ -122,7 +122,7 @@ impl<E: Runtime> Step<E> {
                 biased;
                 Some(completion) = tasks.next() => {
                     if let Completion::Job(key, output) = completion? {
-                        jobs.finish_job(&environment.peers, key, output);
+                        jobs.finish_job(&environment.peers, key, *output);
                     }
                 }
                 () = &mut tick => {
@@ -168,7 +168,7 @@ impl<E: Runtime> Step<E> {
                     jobs.handle_query(&environment.peers, key, query, turn, || {
                         let (job, handle) = create_abortable(self.run_job(sender, request, turn));
                         let finish = move |result: Option<anyhow::Result<_>>| {
-                            result.map_or(Ok(Completion::Nothing), |output| Ok(Completion::Job(key, output?)))
+                            result.map_or(Ok(Completion::Nothing), |output| Ok(Completion::Job(key, Box::new(output?))))
                         };
                         tasks.push(job.map(finish).boxed());
                         handle
@@ -252,7 +252,7 @@ impl<E: Runtime> Step<E> {
         let mut penalties = self.environment.penalties.lock();
         let mut penalized = penalties.authors.list_servers();
         if self.is_decryption() {
-            penalties.combiners.list_servers().iter().for_each(|it| _ = penalized.insert(it));
+            penalties.combiners.list_servers().iter().for_each(|it| penalized.insert(it));
         }
         if let Some(server) = turns.advance(elapsed_ms, self.timeout_ms, connected, penalized)
             && self.is_decryption()
