@@ -54,6 +54,10 @@ impl LabHooks {
 // A default method would silently disable that part of a Byzantine mode.
 #[deny(clippy::missing_trait_methods)]
 impl Hooks for LabHooks {
+    fn has_mixing_fault(&self, _fault: qcf_server::MixingFault) -> bool {
+        false
+    }
+
     fn take_initial_logs(&self, network: &Network) -> Result<Option<InitialLogs>> {
         if let Some(backlog) = read_json::<DeskBacklog>(&self.files.desk_backlog) {
             return backlog.generate_initial_logs(network).map(Some);
