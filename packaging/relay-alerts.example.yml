@@ -34,3 +34,10 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "The relay keeps refusing or delaying clients. Add cores, bandwidth or relays." }
+
+      # Only a relay with certificate_file has this metric. Behind a web server, monitor the site's certificate.
+      - alert: QcfRelayCertificateExpiring
+        expr: qcf_relay_certificate_expires_in_s < 2 * 86400
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "The relay's certificate has under 2 days left. Renew it; the log says why new files were not loaded." }

@@ -50,6 +50,7 @@ HEALTHY_SERIES = {
     "qcf_relay_mix_count": "4x{n}",
     "qcf_relay_refused_requests_total": "0x10 5000x{n}",
     "qcf_relay_accept_pauses_total": "0x{n}",
+    "qcf_relay_certificate_expires_in_s": "2592000-60x{n}",
     'up{job="qcf-mix"}': "1x{n}",
     "qcf_mix_state_active": "1x5 stale 1x{n}",
     "qcf_mix_releases_total": "0+1x5 stale 0+1x9 0+1x{n}",
@@ -102,6 +103,10 @@ FAULTS = [
     ("QcfRelayIsolated", {"qcf_relay_servers_reachable": "26x{n}"}),
     ("QcfRelayMixUnreachable", {"qcf_relay_mixes_reachable": "3x{n}"}),
     ("QcfRelayOverloaded", {"qcf_relay_refused_requests_total": "0+100x{n}"}),
+    (
+        "QcfRelayCertificateExpiring",
+        {"qcf_relay_certificate_expires_in_s": "86400-60x{n}"},
+    ),
     ("QcfMixDown", {"qcf_mix_state_active": "1x5 stale"}),
     ("QcfMixRestarting", {"qcf_mix_releases_total": "1 0 " * 30}),
     ("QcfMixRestarting", {'up{job="qcf-mix"}': "1 1 0 " * 21}),

@@ -1,10 +1,17 @@
 //! The dialing end of a channel.
 
-use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{
+    net::Ipv4Addr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use h2::{RecvStream, client::SendRequest};
-use http::{Request, StatusCode};
+use http::{HeaderValue, Request, StatusCode, Uri, header::CONTENT_LENGTH, response::Parts};
 use qcf_crypto::ed25519::PublicKey;
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader},
@@ -15,10 +22,11 @@ use tokio::{
 use tokio_util::io::InspectReader;
 
 use crate::{
-    ChannelError, HttpResponse, LinkMeter, MAX_HEADER_LIST_BYTES, MAX_STREAMS_PER_CONNECTION,
-    REQUEST_TIMEOUT, Reservation, SegmentReceiver,
+    ChannelError, HttpResponse, MAX_HEADER_LIST_BYTES, MAX_STREAMS_PER_CONNECTION, REQUEST_TIMEOUT,
+    Reservation, SegmentReceiver,
     body::read_body,
     greeting::read_greeting,
+    https::{ROUTE_HEADER, SESSION_HEADER, STATUS_HEADER},
     monitor::{Activity, Lag, Monitor, PendingRequest},
     tls,
     upload::SLICE_BYTES,
@@ -58,12 +66,14 @@ impl ConnectionOptions {
 /// A connection that multiplexes requests and monitors the listener. Dropping it closes it.
 pub struct Connection {
     sender: SendRequest<Bytes>,
+    target: Target,
     open_streams: Arc<Semaphore>,
     greeting: Bytes,
     handshake_time: Duration,
     max_response_bytes: usize,
     activity: Arc<Activity>,
-    paces_uploads: bool,
+    /// Whether the listener takes no further request, as a web server that reloads.
+    is_draining: AtomicBool,
     /// The driver task holds the sender, and drops it when the connection closes.
     is_responsive: watch::Receiver<bool>,
     driver: AbortHandle,
@@ -81,60 +91,111 @@ pub struct OpenRequest {
     _permit: OwnedSemaphorePermit,
 }
 
+/// Where the requests of a connection go.
+pub enum Target {
+    Gateway,
+    Relay { uri: Uri, session: HeaderValue },
+}
+
+/// The result of a handshake.
+pub struct Handshake {
+    pub target: Target,
+    pub greeting: Bytes,
+    /// One round trip, with the transfer of the listener's first flight.
+    pub duration: Duration,
+    pub activity: Arc<Activity>,
+}
+
+impl Target {
+    /// At a relay, a request without `path` asks for the greeting.
+    pub fn build_request(
+        &self,
+        path: Option<&str>,
+        body_bytes: usize,
+    ) -> Result<Request<()>, ChannelError> {
+        let request = match self {
+            Self::Gateway => Request::post(format!("https://qcf{}", path.unwrap_or("/"))),
+            Self::Relay { uri, session } => {
+                let request = Request::post(uri)
+                    .header(SESSION_HEADER, session)
+                    .header(CONTENT_LENGTH, body_bytes);
+                path.into_iter().fold(request, |request, path| request.header(ROUTE_HEADER, path))
+            }
+        };
+        Ok(request.body(())?)
+    }
+
+    pub fn read_status(&self, head: &Parts) -> Result<StatusCode, ChannelError> {
+        let Self::Relay { .. } = self else { return Ok(head.status) };
+        let status = head.headers.get(STATUS_HEADER).filter(|_| head.status == StatusCode::OK);
+        status
+            .and_then(|status| StatusCode::from_bytes(status.as_bytes()).ok())
+            .ok_or(ChannelError::WebServer { status: head.status })
+    }
+}
+
+/// Reports the reads of `stream` to `activity`.
+pub fn observe_stream<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: S,
+    activity: &Arc<Activity>,
+) -> impl AsyncRead + AsyncWrite + Unpin + use<S> {
+    let stream = InspectReader::new(stream, activity.clone().create_read_observer());
+    BufReader::with_capacity(READ_BUFFER_BYTES, stream)
+}
+
+pub fn create_http2_builder(options: ConnectionOptions) -> h2::client::Builder {
+    let mut builder = h2::client::Builder::new();
+    builder
+        .enable_push(false)
+        .max_header_list_size(MAX_HEADER_LIST_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES as u32)
+        .initial_window_size(options.stream_window_bytes)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_max_send_streams(MAX_OPEN_STREAM_COUNT)
+        // Responses to canceled requests are routine. By default, 1,024 late ones close the connection.
+        .max_local_error_reset_streams(None);
+    builder
+}
+
 impl Connection {
-    /// Completes the handshake on `stream` with the holder of `pinned_key`, in one round trip. The
-    /// caller sets the timeout.
+    /// Completes the handshake on `stream` with the gateway that holds `pinned_key`, in one round trip.
+    /// The caller sets the timeout. [`crate::HttpsHandshake`] connects to a relay.
     pub async fn establish(
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         pinned_key: &PublicKey,
         options: ConnectionOptions,
     ) -> Result<Self, ChannelError> {
-        let mut connection =
-            Self::establish_with_meter(stream, pinned_key, options, Arc::default()).await?;
-        connection.paces_uploads = false;
-        Ok(connection)
-    }
-
-    /// Like [`Self::establish`], and records the handshake, the pings and the reads in `meter`. Large
-    /// bodies are paced, so that their upload is measured too.
-    pub async fn establish_with_meter(
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        pinned_key: &PublicKey,
-        options: ConnectionOptions,
-        meter: Arc<LinkMeter>,
-    ) -> Result<Self, ChannelError> {
-        let start = Instant::now();
-        let activity = Activity::new(meter.clone());
-        let stream = InspectReader::new(stream, activity.clone().create_read_observer());
-        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let (start, activity) = (Instant::now(), Activity::new(Arc::default()));
         // The name is neither sent nor verified.
         let mut stream = tls::create_connector(pinned_key)?
-            .connect(Ipv4Addr::UNSPECIFIED.into(), stream)
+            .connect(Ipv4Addr::UNSPECIFIED.into(), observe_stream(stream, &activity))
             .await
-            .map_err(|error| {
-                error.downcast().map_or_else(ChannelError::Io, ChannelError::WrongListener)
+            .map_err(|error| match error.downcast::<tokio_rustls::rustls::Error>() {
+                Ok(error) => ChannelError::WrongListener(format!("TLS: {error}")),
+                Err(error) => ChannelError::Io(error),
             })?;
         tls::check_application_protocol(stream.get_ref().1.alpn_protocol())?;
         let greeting = read_greeting(&mut stream).await?;
+        let handshake =
+            Handshake { target: Target::Gateway, greeting, duration: start.elapsed(), activity };
+        let (sender, connection) = create_http2_builder(options).handshake(stream).await?;
+        Ok(Self::start(handshake, sender, connection, options))
+    }
+
+    /// Spawns the task that drives and monitors `connection`.
+    pub(crate) fn start(
+        Handshake { target, greeting, duration: handshake_time, activity }: Handshake,
+        sender: SendRequest<Bytes>,
+        mut connection: h2::client::Connection<
+            impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        >,
+        options: ConnectionOptions,
+    ) -> Self {
         // After a wait notice, the handshake's duration is mostly that of a queue.
-        let handshake_time = start.elapsed();
-        if meter.get_wait_notice_count() == 0 {
-            meter.record_round_trip(handshake_time);
+        if activity.meter.get_wait_notice_count() == 0 {
+            activity.meter.record_round_trip(handshake_time);
         }
         activity.reset_lag();
-        let (sender, mut connection) = h2::client::Builder::new()
-            .enable_push(false)
-            .max_header_list_size(MAX_HEADER_LIST_BYTES)
-            .max_frame_size(MAX_FRAME_BYTES as u32)
-            .initial_window_size(options.stream_window_bytes)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .initial_max_send_streams(MAX_OPEN_STREAM_COUNT)
-            // Responses to canceled requests are routine. By default, 1,024 late ones close the
-            // connection.
-            .max_local_error_reset_streams(None)
-            .handshake(stream)
-            .await?;
-
         let ping_pong =
             connection.ping_pong().expect("the ping handle of a new connection is available");
         let (monitor, is_responsive) = Monitor::new(activity.clone(), options.silence_timeout);
@@ -149,17 +210,18 @@ impl Connection {
             }
         });
         let max_response_bytes = options.max_response_bytes;
-        Ok(Self {
+        Self {
             sender,
+            target,
             open_streams: Arc::new(Semaphore::new(MAX_OPEN_STREAM_COUNT)),
             greeting,
             handshake_time,
             max_response_bytes,
             activity,
-            paces_uploads: true,
+            is_draining: AtomicBool::new(false),
             is_responsive,
             driver: driver.abort_handle(),
-        })
+        }
     }
 
     pub fn get_greeting(&self) -> &Bytes {
@@ -196,7 +258,7 @@ impl Connection {
             let (status, stream, _request) = self.send_request(path, body).await?;
             Ok(HttpResponse {
                 status,
-                body: read_body(stream, self.max_response_bytes, reservation, None).await?,
+                body: read_body(stream.into(), self.max_response_bytes, reservation, None).await?,
             })
         })
         .await?
@@ -212,7 +274,7 @@ impl Connection {
         Ok(match status.is_success() {
             true => StreamResponse::Opened(status, SegmentReceiver::new(stream, request)),
             false => {
-                let body = read_body(stream, MAX_REFUSAL_BYTES, None, None).await?;
+                let body = read_body(stream.into(), MAX_REFUSAL_BYTES, None, None).await?;
                 StreamResponse::Refused(HttpResponse { status, body })
             }
         })
@@ -225,16 +287,18 @@ impl Connection {
     ) -> Result<(StatusCode, RecvStream, OpenRequest), ChannelError> {
         let _pending = PendingRequest::new(&self.activity);
         self.activity.reset_ping_backoff();
-        let uri =
-            http::Uri::builder().scheme("https").authority("qcf").path_and_query(path).build()?;
-        let request = Request::post(uri).body(())?;
+        let request = self.target.build_request(Some(path), body.len())?;
         let _permit =
             self.open_streams.clone().acquire_owned().await.expect("the semaphore is never closed");
         let pacer = &self.activity.pacer;
-        let is_paced = self.paces_uploads && body.len() > SLICE_BYTES;
+        let is_paced = matches!(self.target, Target::Relay { .. }) && body.len() > SLICE_BYTES;
         let turn = if is_paced { Some(pacer.join_queue(&body).await) } else { None };
-        let (response, mut stream) =
-            self.sender.clone().ready().await?.send_request(request, false)?;
+        let check_error =
+            |error: &h2::Error| _ = self.is_draining.fetch_or(error.is_go_away(), Relaxed);
+        let sender = self.sender.clone().ready().await;
+        let (response, mut stream) = sender
+            .and_then(|mut sender| sender.send_request(request, false))
+            .inspect_err(check_error)?;
         // If this fails, the listener has already answered or reset, and `response` reports it.
         let send_body = async {
             match turn {
@@ -248,8 +312,8 @@ impl Connection {
             response = send_body => response,
             response = response => response,
         };
-        let (head, stream) = response?.into_parts();
-        Ok((head.status, stream, OpenRequest { _pending, _permit }))
+        let (head, stream) = response.inspect_err(check_error)?.into_parts();
+        Ok((self.target.read_status(&head)?, stream, OpenRequest { _pending, _permit }))
     }
 
     /// Closes the connection, with its requests in progress, once `signal` has ended.
@@ -263,8 +327,9 @@ impl Connection {
         });
     }
 
+    /// Returns whether the connection takes no further request.
     pub fn is_closed(&self) -> bool {
-        self.is_responsive.has_changed().is_err()
+        self.is_draining.load(Relaxed) || self.is_responsive.has_changed().is_err()
     }
 
     /// Returns false if the connection is closed or the listener is silent, as a paused process is.

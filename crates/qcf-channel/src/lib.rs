@@ -1,8 +1,11 @@
 //! The connections between clients, relays and gateways.
 //!
-//! A channel is TLS 1.3 to a pinned Ed25519 key, one *greeting* from the listener, and then HTTP/2.
-//! The greeting is part of the listener's first TLS flight, so it costs no round trip. Both ends
-//! bound every buffer, and no error or log line contains a remote address.
+//! A channel is TLS, one *greeting* from the listener, and then HTTP/2. Towards a relay it is ordinary
+//! HTTPS. Towards a gateway it pins an Ed25519 key. Both ends bound every buffer, and no error or log
+//! line contains a remote address.
+
+// The dialing end shares modules with the listeners.
+#![cfg_attr(not(feature = "service"), allow(dead_code, unused_imports))]
 
 #[cfg(feature = "service")]
 pub mod admin;
@@ -13,7 +16,10 @@ mod descriptors;
 #[cfg(feature = "service")]
 pub mod gateway;
 mod greeting;
+mod https;
+#[cfg(feature = "service")]
 mod idle;
+#[cfg(feature = "service")]
 mod listener;
 mod meter;
 mod monitor;
@@ -32,7 +38,11 @@ use bytes::Bytes;
 pub use connection::{Connection, ConnectionOptions, MAX_FRAME_BYTES, StreamResponse};
 pub use descriptors::{DescriptorLimitError, get_spare_descriptor_count};
 pub use http::StatusCode;
-pub use listener::{Limits, Listener, ListenerStatus, Responder, Segment, Service, serve};
+pub use https::{CA_FILE_VARIABLE, CertificateFileError, HttpsHandshake, trust_authorities};
+#[cfg(feature = "service")]
+pub use listener::{
+    Limits, Listener, ListenerStatus, Responder, Segment, Service, Website, serve, serve_https,
+};
 pub use meter::{LinkMeter, MAX_ROUND_TRIP};
 pub use monitor::Lag;
 use qcf_protocol::version::VersionMismatch;
@@ -80,9 +90,30 @@ pub enum ChannelError {
     Tls(#[from] tokio_rustls::rustls::Error),
     #[error(
         "the answer is not from the holder of its key: a captive portal or a firewall may be \
-         intercepting connections, or the network file is outdated (TLS: {0})"
+         intercepting connections, or the network file is outdated ({0})"
     )]
-    WrongListener(tokio_rustls::rustls::Error),
+    WrongListener(String),
+    #[error(
+        "its certificate is not accepted: a captive portal or a firewall may be intercepting \
+         connections, or its operator must replace the certificate ({0})"
+    )]
+    Certificate(tokio_rustls::rustls::Error),
+    #[error(transparent)]
+    CertificateFile(#[from] CertificateFileError),
+    /// Not authenticated, unlike [`Self::Version`].
+    #[error(
+        "version mismatch, unless a firewall interferes: it refuses ordinary HTTPS, as relays of \
+         wire protocol 4 and earlier do; its operator must upgrade it"
+    )]
+    OutdatedRelay,
+    #[error("its web server does not offer HTTP/2")]
+    NoHttp2,
+    #[error("its web server answered with status {status} in place of the relay")]
+    WebServer { status: StatusCode },
+    #[error("the greeting was refused with status {status}")]
+    Refused { status: StatusCode },
+    #[error("the connection was closed")]
+    Closed,
     #[error(transparent)]
     Http2(#[from] h2::Error),
     #[error(transparent)]

@@ -46,7 +46,7 @@ pub struct Activity {
     ping_deadline: Mutex<Option<Instant>>,
     lag_interval_count: AtomicU32,
     lag_byte_count: AtomicU64,
-    meter: Arc<LinkMeter>,
+    pub meter: Arc<LinkMeter>,
     pub pacer: UploadPacer,
 }
 
@@ -91,7 +91,7 @@ impl Activity {
         let start = Instant::now();
         let (mut records, mut is_first_read) = (RecordTracker::default(), true);
         move |bytes| {
-            if std::mem::take(&mut is_first_read) && bytes.starts_with(&WAIT_NOTICE) {
+            if std::mem::take(&mut is_first_read) && bytes == WAIT_NOTICE {
                 self.meter.record_wait_notice();
                 self.meter.record_round_trip(start.elapsed());
             }

@@ -1,4 +1,4 @@
-//! TLS 1.3 with Ed25519 raw public keys (RFC 7250) in place of X.509 certificates.
+//! TLS towards a gateway: version 1.3, with Ed25519 raw public keys (RFC 7250) in place of X.509 certificates.
 //!
 //! The dialer pins the listener's key, so there is no authority, host name or validity period, and
 //! the dialer's clock plays no part. Session resumption is disabled: a ticket would link two
@@ -28,13 +28,14 @@ use tokio_rustls::{
 };
 use zeroize::Zeroizing;
 
-use crate::tls_provider::PROVIDER;
+use crate::tls_provider::PINNED_PROVIDER as PROVIDER;
 
 /// The ALPN value of every wire protocol version from 3 on. The greeting holds the version.
 pub const APPLICATION_PROTOCOL: &[u8] = b"qcf";
 /// The ALPN values of versions 1 and 2. They are negotiated only to report the mismatch: the alert
 /// of a failed negotiation is not authenticated.
-const RETIRED_PROTOCOLS: [&[u8]; 2] = [b"qcf/1", b"qcf/2"];
+const RETIRED_PROTOCOLS: [&[u8]; 2] = [b"qcf/1", VERSION_2_PROTOCOL];
+pub const VERSION_2_PROTOCOL: &[u8] = b"qcf/2";
 /// The DER bytes before an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER bytes before an Ed25519 seed in a PKCS #8 document (RFC 8410, section 7).
@@ -54,7 +55,7 @@ pub fn create_listener_config(
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::new(certified))));
     config.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
-    config.alpn_protocols.extend(accepts_version_2.then(|| RETIRED_PROTOCOLS[1].to_vec()));
+    config.alpn_protocols.extend(accepts_version_2.then(|| VERSION_2_PROTOCOL.to_vec()));
     config.send_tls13_tickets = 0;
     config.send_half_rtt_data = true;
     Ok(Arc::new(config))

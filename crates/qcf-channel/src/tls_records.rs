@@ -5,9 +5,9 @@
 
 /// The content type, the version and a 2-byte length (RFC 8446, section 5.1).
 const HEADER_BYTES: usize = 5;
-/// Says that the handshake waits for the listener's CPU time. It is the warning `user_canceled`, the
-/// one record before a ServerHello that rustls ignores.
-pub const WAIT_NOTICE: [u8; 7] = [21, 3, 3, 0, 2, 1, 90];
+/// Says that the handshake waits for the listener's CPU time, if it arrives alone. It is the start of
+/// the ServerHello's record, so the bytes of the connection stay those of any other.
+pub const WAIT_NOTICE: [u8; 3] = [22, 3, 3];
 
 #[derive(Default)]
 pub struct RecordTracker {

@@ -14,13 +14,14 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use qcf_channel::{
-    ChannelError, Connection, ConnectionOptions, HttpResponse, Limits, LinkMeter, Reservation,
-    Responder, Segment, SegmentReceiver, Service, StatusCode, StreamResponse,
+    ChannelError, Connection, ConnectionOptions, HttpResponse, HttpsHandshake, Limits, LinkMeter,
+    Reservation, Responder, Segment, SegmentReceiver, Service, StatusCode, StreamResponse,
 };
 use qcf_crypto::ed25519::SigningKey;
+use qcf_protocol::RelayEntry;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, duplex, split},
     net::{TcpSocket, TcpStream},
     time::{Instant, sleep, sleep_until, timeout},
 };
@@ -76,16 +77,26 @@ fn start_listener(limits: Limits) -> (SocketAddr, Weak<[u8]>) {
     let service = TestService(vec![0; 1 << 20].into());
     let handles = (listener.local_addr().unwrap(), Arc::downgrade(&service.0));
     tokio::spawn(async move {
-        qcf_channel::serve(listener, &get_key(), limits, Arc::new(service)).await
+        qcf_channel::serve_https(listener, &get_key(), limits, Arc::new(service)).await
     });
     handles
+}
+
+async fn establish_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    key: &SigningKey,
+    options: ConnectionOptions,
+    meter: Arc<LinkMeter>,
+) -> Result<Connection, ChannelError> {
+    let relay = RelayEntry { address: "localhost:443".into(), key: key.get_public_key() };
+    HttpsHandshake::start(stream, &relay, meter).await?.finish(options).await
 }
 
 async fn connect(
     address: SocketAddr,
     options: ConnectionOptions,
 ) -> Result<Connection, ChannelError> {
-    Connection::establish(TcpStream::connect(address).await?, &get_key().get_public_key(), options)
+    establish_connection(TcpStream::connect(address).await?, &get_key(), options, Arc::default())
         .await
 }
 
@@ -115,8 +126,11 @@ async fn connect_with_quota(
         let _ = copy(&mut from_listener, &mut to_dialer).await;
         std::future::pending::<()>().await;
     });
-    let key = get_key().get_public_key();
-    timeout(TEST_TIMEOUT, Connection::establish(near_end, &key, OPTIONS)).await.unwrap().unwrap()
+    let key = get_key();
+    timeout(TEST_TIMEOUT, establish_connection(near_end, &key, OPTIONS, Arc::default()))
+        .await
+        .unwrap()
+        .unwrap()
 }
 
 #[tokio::test]
@@ -128,12 +142,32 @@ async fn greeting_arrives_in_answer_to_the_first_flight() {
 #[tokio::test]
 async fn listener_with_another_key_is_refused() {
     let (address, _) = start_listener(LIMITS);
-    let other_key = SigningKey::from_bytes(&[2; 32]).get_public_key();
+    let other_key = SigningKey::from_bytes(&[2; 32]);
     assert!(
-        Connection::establish(TcpStream::connect(address).await.unwrap(), &other_key, OPTIONS)
-            .await
-            .is_err()
+        establish_connection(
+            TcpStream::connect(address).await.unwrap(),
+            &other_key,
+            OPTIONS,
+            Arc::default()
+        )
+        .await
+        .is_err()
     );
+}
+
+#[tokio::test]
+async fn gateway_is_pinned_and_looks_to_a_client_like_a_relay_of_an_earlier_release() {
+    let listener = qcf_channel::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, service) = (listener.local_addr().unwrap(), Arc::new(TestService([].into())));
+    tokio::spawn(async move { qcf_channel::serve(listener, &get_key(), LIMITS, service).await });
+    for (seed, expected) in [(1, Some(Bytes::from("greeting"))), (2, None)] {
+        let key = SigningKey::from_bytes(&[seed; 32]).get_public_key();
+        let result =
+            Connection::establish(TcpStream::connect(address).await.unwrap(), &key, OPTIONS);
+        assert_eq!(result.await.ok().map(|it| it.get_greeting().clone()), expected);
+    }
+    let error = connect(address, OPTIONS).await.err().unwrap();
+    assert!(matches!(error, ChannelError::OutdatedRelay), "{error}");
 }
 
 #[tokio::test]
@@ -335,9 +369,7 @@ async fn connect_over_slow_uplink(address: SocketAddr, meter: Arc<LinkMeter>) ->
         std::io::Result::Ok(())
     });
     let options = ConnectionOptions { silence_timeout: Duration::from_secs(2), ..OPTIONS };
-    Connection::establish_with_meter(near_end, &get_key().get_public_key(), options, meter)
-        .await
-        .unwrap()
+    establish_connection(near_end, &get_key(), options, meter).await.unwrap()
 }
 
 /// Each case takes 10 s, which is twice the stall timeout and five times the silence timeout.
@@ -384,7 +416,7 @@ async fn connect_over_slow_downlink(
         }
         to_dialer.shutdown().await
     });
-    Connection::establish(near_end, &get_key().get_public_key(), OPTIONS).await.unwrap()
+    establish_connection(near_end, &get_key(), OPTIONS, Arc::default()).await.unwrap()
 }
 
 /// The default stall timeout and 32 kbit/s, at five times the speed.

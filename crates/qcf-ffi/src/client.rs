@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_client::{Network, NetworkFile, Profile, ProfileSecret, SecretChange};
+use qcf_client::{
+    Network, NetworkFile, Profile, ProfileSecret, SecretChange,
+    transport::{format_proxy_url, is_http_proxy, parse_proxy_url},
+};
 use qcf_protocol::endpoint::is_endpoint;
 use tokio::{sync::Mutex, task::block_in_place};
 use zeroize::Zeroizing;
@@ -50,6 +53,10 @@ pub struct ClientConfig {
     /// 32 random bytes from the platform's keystore, in place of a passphrase.
     #[uniffi(default = None)]
     pub profile_key: Option<Vec<u8>>,
+    /// In place of `socks5_proxy`: `socks5://HOST:PORT`, or `http://[USER:PASSWORD@]HOST:PORT`. The
+    /// profile keeps it until `remove_proxy`.
+    #[uniffi(default = None)]
+    pub proxy_url: Option<String>,
 }
 
 #[uniffi::export]
@@ -78,14 +85,28 @@ impl Client {
         self.run_offline(|profile| Ok(profile.check_integrity()?)).await
     }
 
-    /// Returns the proxy that the profile keeps.
+    /// Returns the URL of the proxy that the profile keeps, without credentials.
+    pub async fn get_proxy_url(&self) -> Result<Option<String>> {
+        self.run_offline(|profile| {
+            Ok(profile.get_proxy_address()?.as_deref().map(format_proxy_url))
+        })
+        .await
+    }
+
+    /// Returns the HOST:PORT of the proxy that the profile keeps, unless that is an HTTP proxy.
     pub async fn get_socks5_proxy(&self) -> Result<Option<String>> {
-        self.run_offline(|profile| Ok(profile.get_proxy_address()?)).await
+        self.run_offline(|profile| Ok(profile.get_proxy_address()?.filter(|it| !is_http_proxy(it))))
+            .await
     }
 
     /// Lets clients that are opened afterwards connect directly. Call it only at the user's command.
-    pub async fn remove_socks5_proxy(&self) -> Result<()> {
+    pub async fn remove_proxy(&self) -> Result<()> {
         self.run_offline(|profile| Ok(profile.set_proxy_address(None)?)).await
+    }
+
+    /// The earlier name of `remove_proxy`.
+    pub async fn remove_socks5_proxy(&self) -> Result<()> {
+        self.remove_proxy().await
     }
 
     /// Encrypts the profile under a key of 32 random bytes, in place of any passphrase or key.
@@ -198,6 +219,12 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     if config.socks5_proxy.as_deref().is_some_and(|address| !is_endpoint(address)) {
         return Err(QcfError::from_argument("socks5_proxy", "expected HOST:PORT"));
     }
+    let proxy_address = match (config.proxy_url, config.socks5_proxy) {
+        (Some(_), Some(_)) => Err("socks5_proxy is given too"),
+        (Some(url), None) => parse_proxy_url(&url).map(Some),
+        (None, address) => Ok(address),
+    }
+    .map_err(|cause| QcfError::from_argument("proxy_url", cause))?;
     let round_trip =
         config.round_trip_ms.map(|round_trip_ms| Duration::from_millis(round_trip_ms.into()));
     let describe_error = |error| QcfError::from_argument("network_toml", error);
@@ -219,7 +246,7 @@ fn open_client(config: ClientConfig) -> Result<qcf_client::Client> {
     let transitions = profile.list_verified_transitions(file.get_claimed_id())?;
     let network = file.verify(transitions).map_err(describe_error)?;
     let client =
-        qcf_client::Client::open_with_transport(network, profile, config.socks5_proxy, round_trip)?;
+        qcf_client::Client::open_with_transport(network, profile, proxy_address, round_trip)?;
     Ok(client.with_thread_count(config.thread_count.into()))
 }
 

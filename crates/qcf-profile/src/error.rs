@@ -44,7 +44,7 @@ pub enum ProfileErrorKind {
     #[error("it belongs to another network than the one in the network file")]
     WrongNetwork,
     #[error(
-        "it uses a SOCKS5 proxy, and this client was opened without one or with another; open the profile again"
+        "it uses a proxy, and this client was opened without one or with another; open the profile again"
     )]
     ProxyRequired,
     #[error("another process holds its lock")]

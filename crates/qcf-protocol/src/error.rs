@@ -57,6 +57,8 @@ pub enum VerifyError {
     InvalidName { field: Field, size: usize },
     #[error("{field} must have the form HOST:PORT, and is {address:?}")]
     InvalidEndpoint { field: Field, address: String },
+    #[error("a relay address must have the form HOST:PORT or https://HOST/PATH, and is {0:?}")]
+    InvalidRelayAddress(String),
     #[error("the encoding of the {0:?} is malformed")]
     Malformed(Encoding),
 

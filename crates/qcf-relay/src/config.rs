@@ -15,8 +15,19 @@ use serde::{Deserialize, Serialize};
 pub struct RelayConfig {
     pub listen: SocketAddr,
     pub network_file: PathBuf,
-    /// The TLS key that the network file's relay entry pins.
+    /// The key that the network file's relay entry names.
     pub key_file: PathBuf,
+    /// A PEM certificate chain for `listen`. Without it, the relay makes a self-signed certificate.
+    #[serde(default)]
+    pub certificate_file: Option<PathBuf>,
+    #[serde(default)]
+    pub certificate_key_file: Option<PathBuf>,
+    /// Takes HTTP without TLS from a web server on this host.
+    #[serde(default)]
+    pub web_server_listen: Option<SocketAddr>,
+    /// The HTML page for visitors.
+    #[serde(default)]
+    pub page_file: Option<PathBuf>,
     /// Holds the roster changes that the relay has verified. See [`Self::get_state_file`].
     #[serde(default)]
     pub state_file: Option<PathBuf>,
@@ -42,6 +53,10 @@ impl RelayConfig {
             listen,
             network_file,
             key_file,
+            certificate_file: None,
+            certificate_key_file: None,
+            web_server_listen: None,
+            page_file: None,
             state_file: None,
             admin_listen: None,
             delay_ms: get_default_delay_ms(),
@@ -65,9 +80,17 @@ impl RelayConfig {
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
-        if let Some(address) = self.admin_listen {
-            ensure!(address.ip().is_loopback(), "admin_listen {address} is not a loopback address");
+        for (name, address) in
+            [("admin_listen", self.admin_listen), ("web_server_listen", self.web_server_listen)]
+        {
+            if let Some(address) = address {
+                ensure!(address.ip().is_loopback(), "{name} {address} is not a loopback address");
+            }
         }
+        ensure!(
+            self.certificate_file.is_some() == self.certificate_key_file.is_some(),
+            "certificate_file and certificate_key_file must be set together"
+        );
         // A call holds several delays in sequence, and must end within a client's timeout.
         check_range("delay_ms", self.delay_ms, 0..=2000)?;
         check_range("connections_per_server", self.connections_per_server, 1..=64)?;
@@ -80,6 +103,9 @@ impl RelayConfig {
         for path in [&mut config.network_file, &mut config.key_file]
             .into_iter()
             .chain(&mut config.state_file)
+            .chain(&mut config.certificate_file)
+            .chain(&mut config.certificate_key_file)
+            .chain(&mut config.page_file)
         {
             *path = base_directory.join(&*path);
         }
@@ -148,6 +174,8 @@ mod tests {
         for (from, to, expected) in [
             ("delay_ms = 50", "delay_ms = 50000", "delay_ms 50000"),
             ("127.0.0.1:8444", "0.0.0.0:8444", "not a loopback address"),
+            ("delay_ms = 50", "web_server_listen = '0.0.0.0:80'", "web_server_listen 0.0.0.0:80"),
+            ("delay_ms = 50", "certificate_file = 'chain.pem'", "must be set together"),
             ("delay_ms = 50", "delay = 50", "unknown field `delay`"),
             (
                 "connections_per_server = 2",

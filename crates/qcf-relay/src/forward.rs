@@ -26,6 +26,7 @@ use tokio::{
 };
 
 use crate::{
+    certificate::CertificateStatus,
     congestion::CongestionControl,
     roster::Upstreams,
     status::{DestinationStatus, RelayStatus, RequestCounters},
@@ -62,13 +63,18 @@ impl Forwarder {
         }
     }
 
-    pub fn get_status(&self, listener: ListenerStatus) -> RelayStatus<'_> {
+    pub fn get_status(
+        &self,
+        listener: ListenerStatus,
+        certificate: Option<CertificateStatus>,
+    ) -> RelayStatus<'_> {
         let network = self.network.borrow().clone();
         RelayStatus {
             version: RELEASE,
             wire_version: WIRE_VERSION,
             destinations: DestinationStatus::new(&network, &self.upstreams.borrow()),
             listener,
+            certificate,
             requests: &self.requests,
             requests_in_progress: self.congestion.get_request_count(),
             waiting_reads: self.congestion.get_queue_length(),
@@ -234,10 +240,6 @@ impl Service for Forwarder {
         let has_queue =
             self.congestion.get_queue_length() > 0 || self.upstreams.borrow().is_awaiting_servers();
         codec::encode(&RelayGreeting { epoch, is_congested, has_queue, keys }).into()
-    }
-
-    fn has_client_dialers(&self) -> bool {
-        true
     }
 
     async fn answer_request(

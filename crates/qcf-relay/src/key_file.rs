@@ -1,4 +1,4 @@
-//! The file that holds the seed of the relay's TLS key. Releases up to 0.3 wrote it as text without a
+//! The file that holds the seed of the relay's key. Releases up to 0.3 wrote it as text without a
 //! checksum: a version line, and the seed in hexadecimal.
 
 use std::{io, path::Path};
@@ -122,7 +122,7 @@ mod tests {
             let config =
                 RelayConfig::new(([127, 0, 0, 1], 0).into(), network_file.clone(), path.clone());
             let printed_key = load_public_key(&config).unwrap();
-            assert_eq!(Relay::open(config).unwrap().key.get_public_key(), printed_key);
+            assert_eq!(Relay::open(config).unwrap().key, printed_key);
             printed_key
         };
         let original = fs::read(&path).unwrap();

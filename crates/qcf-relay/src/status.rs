@@ -6,7 +6,7 @@ use qcf_channel::{ListenerStatus, StatusCode};
 use qcf_protocol::Network;
 use serde::Serialize;
 
-use crate::destinations::UpstreamMap;
+use crate::{certificate::CertificateStatus, destinations::UpstreamMap};
 
 #[derive(Serialize)]
 pub struct RelayStatus<'a> {
@@ -16,6 +16,8 @@ pub struct RelayStatus<'a> {
     pub destinations: DestinationStatus,
     #[serde(flatten)]
     pub listener: ListenerStatus,
+    /// `None` without `certificate_file`.
+    pub certificate: Option<CertificateStatus>,
     #[serde(flatten)]
     pub requests: &'a RequestCounters,
     pub requests_in_progress: usize,

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use qcf_channel::{Connection, connect_tcp};
+use qcf_channel::{HttpsHandshake, connect_tcp};
 use qcf_protocol::{
     CompactTransition, EpochRange, RelayEntry, Request, Response, codec,
     constants::MAX_MESSAGE_SIZE, oblivious::TRANSITIONS_PATH,
@@ -42,8 +42,9 @@ async fn fetch_from_server(session: &Session, first_epoch: u64) -> Option<Vec<Co
 }
 
 async fn fetch_from_relay(relay: &RelayEntry, first_epoch: u64) -> Option<Vec<CompactTransition>> {
-    let stream = connect_tcp(&relay.address).await.ok()?;
-    let connection = Connection::establish(stream, &relay.key, CONNECTION_OPTIONS).await.ok()?;
+    let stream = connect_tcp(&relay.get_endpoint()).await.ok()?;
+    let handshake = HttpsHandshake::start(stream, relay, Arc::default()).await.ok()?;
+    let connection = handshake.finish(CONNECTION_OPTIONS).await.ok()?;
     let body = codec::encode(&EpochRange::starting_at(first_epoch));
     let response = connection.post(TRANSITIONS_PATH, body.into()).await.ok()?;
     codec::decode(&response.body, MAX_MESSAGE_SIZE).ok()

@@ -8,9 +8,10 @@ use std::{
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use qcf_io::panics::catch_future_panic;
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     task::{AbortHandle, Id, JoinError, JoinSet},
     time::sleep,
 };
@@ -21,8 +22,13 @@ use crate::{ChannelError, socket::select_bbr};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Listener {
-    /// Serves `socket` until the future is dropped, which closes every connection.
-    pub async fn accept_connections(self: Arc<Self>, socket: TcpListener) -> Infallible {
+    /// Serves `socket` until the future is dropped, which closes every connection. A relay's
+    /// `web_server_socket` takes HTTP/1 without TLS.
+    pub async fn accept_connections(
+        self: Arc<Self>,
+        socket: TcpListener,
+        web_server_socket: Option<TcpListener>,
+    ) -> Infallible {
         if let Err(error) = select_bbr(&socket) {
             tracing::warn!(
                 %error,
@@ -33,26 +39,38 @@ impl Listener {
         let (mut connections, mut pacer) = (Connections::default(), AcceptPacer::new());
         loop {
             while let Some(stream) = pacer.take_connection() {
-                connections.start_connection(&self, stream).await;
+                connections.start_connection(&self, self.clone().serve_connection(stream)).await;
             }
             let waiting_count = pacer.get_waiting_count();
             let has_room = waiting_count + connections.tasks.len() < self.limits.max_connections;
+            let web_server =
+                OptionFuture::from(web_server_socket.as_ref().map(TcpListener::accept));
             tokio::select! {
                 biased;
                 was_saturated = pacer.finish_pause() => {
                     self.accept_pause_count.fetch_add(was_saturated.into(), Ordering::Relaxed);
                 }
+                // These need no handshake, and may belong to an operation that has been admitted.
+                Some(accepted) = web_server => match accepted {
+                    Ok((stream, _)) => {
+                        let serve = self.clone().serve_web_server(stream);
+                        connections.start_connection(&self, serve).await;
+                    }
+                    Err(error) => report_accept_error(error).await,
+                },
                 accepted = socket.accept(), if has_room || waiting_count == 0 => match accepted {
                     // The remote address is discarded here, so no later code can log or forward it.
                     Ok((stream, _)) => pacer.add_connection(stream),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a connection");
-                        sleep(ACCEPT_RETRY_DELAY).await;
-                    }
+                    Err(error) => report_accept_error(error).await,
                 },
             }
         }
     }
+}
+
+async fn report_accept_error(error: std::io::Error) {
+    tracing::warn!(%error, "cannot accept a connection");
+    sleep(ACCEPT_RETRY_DELAY).await;
 }
 
 #[derive(Default)]
@@ -62,15 +80,18 @@ struct Connections {
 }
 
 impl Connections {
-    async fn start_connection(&mut self, listener: &Arc<Listener>, stream: TcpStream) {
+    async fn start_connection(
+        &mut self,
+        listener: &Listener,
+        serve: impl Future<Output = Result<(), ChannelError>> + Send + 'static,
+    ) {
         if !self.evict_idle_connection_if_full(listener).await {
             return tracing::debug!(
                 listener.limits.max_connections,
                 "closed a connection beyond the limit"
             );
         }
-        let listener = listener.clone();
-        let serve = async move { repoll_on_wake(pin!(listener.serve_connection(stream))).await };
+        let serve = async move { repoll_on_wake(pin!(serve)).await };
         let task = self.tasks.spawn(catch_future_panic(serve));
         self.handles.insert(task.id(), task);
     }

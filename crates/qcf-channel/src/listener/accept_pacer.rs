@@ -16,6 +16,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use super::handshake::Socket;
 use crate::{WaitQueue, tls_records::WAIT_NOTICE};
 
 /// Tasks that wait longer than this for a thread show that the threads are saturated.
@@ -31,7 +32,7 @@ const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Holds accepted connections until there is CPU time for their handshakes.
 pub struct AcceptPacer {
-    waiting: WaitQueue<TcpStream>,
+    waiting: WaitQueue<Socket>,
     /// Since the last pause.
     released_count: usize,
     pause: Option<Pin<Box<dyn Future<Output = bool> + Send>>>,
@@ -53,15 +54,16 @@ impl AcceptPacer {
     }
 
     pub fn add_connection(&mut self, stream: TcpStream) {
+        let mut skip_bytes = 0;
         if self.waiting.len() >= NOTICE_BATCH_COUNT * get_batch_count() {
             // The empty send buffer takes all of it, unless the dialer has left.
-            let _ = socket2::SockRef::from(&stream).send(&WAIT_NOTICE);
+            skip_bytes = socket2::SockRef::from(&stream).send(&WAIT_NOTICE).unwrap_or_default();
         }
-        self.waiting.push(stream, false);
+        self.waiting.push(Socket { stream, skip_bytes }, false);
     }
 
     /// Returns a connection whose handshake may start now.
-    pub fn take_connection(&mut self) -> Option<TcpStream> {
+    pub fn take_connection(&mut self) -> Option<Socket> {
         if self.purge_time.elapsed() > PURGE_INTERVAL {
             self.waiting.retain(|stream| !is_closed(stream));
             self.purge_time = Instant::now();
@@ -91,7 +93,7 @@ fn get_batch_count() -> usize {
 }
 
 /// Makes no system call.
-fn is_closed(stream: &TcpStream) -> bool {
+fn is_closed(Socket { stream, .. }: &Socket) -> bool {
     let poll = pin!(stream.ready(Interest::READABLE)).poll(&mut Context::from_waker(Waker::noop()));
     matches!(poll, Poll::Ready(Ok(readiness)) if readiness.is_read_closed())
 }

@@ -3,15 +3,19 @@
 mod accept;
 mod accept_pacer;
 mod batched_stream;
+mod handshake;
+mod http1;
 mod read_progress;
 mod repoll;
+mod request;
 mod responder;
 mod send_queue;
+mod skip_writer;
+mod website;
 
 use std::{
     convert::Infallible,
     future::poll_fn,
-    io::{ErrorKind, Write},
     pin::pin,
     sync::{
         Arc,
@@ -22,39 +26,33 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use h2::RecvStream;
-use http::{Method, Request, StatusCode};
+use http::StatusCode;
 use qcf_crypto::ed25519::SigningKey;
-use qcf_io::panics::catch_future_panic;
 use serde::Serialize;
 use tokio::{
-    io::Interest,
     net::{TcpListener, TcpStream},
     time::{Instant, timeout},
 };
-use tokio_rustls::{
-    LazyConfigAcceptor,
-    rustls::{ServerConfig, server::Acceptor},
-};
+use tokio_rustls::rustls::ServerConfig;
 
-pub use self::responder::{Responder, Segment};
 use self::{
-    batched_stream::BatchedStream, read_progress::wait_until_stalled, send_queue::SendQueue,
+    handshake::{Accepted, Socket},
+    http1::SessionAccounts,
+    responder::Sink,
+    send_queue::SendQueue,
+};
+pub use self::{
+    responder::{Responder, Segment},
+    website::Website,
 };
 use crate::{
-    ChannelError, HttpResponse, MAX_HEADER_LIST_BYTES, MAX_ROUND_TRIP, MAX_STREAMS_PER_CONNECTION,
-    REQUEST_TIMEOUT, Reservation,
-    body::read_body,
-    budget::{Account, Budget, QueuedBody},
-    greeting::encode_greeting,
+    ChannelError, HttpResponse, MAX_ROUND_TRIP, Reservation,
+    budget::{Account, Budget},
+    https::ROUTE_HEADER,
     idle::IdleConnections,
     socket, tls,
 };
 
-/// The reservation of a request apart from its bodies: its task, stream state and cipher contexts.
-const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
-/// 10 MB/s of requests at a 100 ms round trip, which is 10,000 sends a second on one connection.
-const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// A dialer's earlier reads extend its stall timeout by this many at most. By default the sum is 60 s,
 /// in which the lowest bandwidth drains 240 kB of socket buffers.
 const STALL_TIMEOUTS_PER_MAX_EXTENSION: u32 = 5;
@@ -68,20 +66,12 @@ const HANDSHAKES_PER_STALL_TIMEOUT: u32 = 5;
 /// A full listener may close a connection that has sent no request in this fraction of the stall
 /// timeout. After a request, it must have been idle for a whole one.
 const FIRST_REQUEST_DIVISOR: u32 = 5;
-/// A relay's greeting in wire protocol 2: its length, epoch 0 and no keys.
-const VERSION_2_GREETING: [u8; 16] = [0, 0, 0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 /// The application behind a listener.
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
     /// Returns the greeting for a new connection, of at most [`crate::MAX_GREETING_BYTES`].
     fn get_greeting(&self) -> Bytes;
-
-    /// Returns whether the dialers are clients. Those of wire protocol 2 then get status 426, the
-    /// only way to make them tell their users to upgrade.
-    fn has_client_dialers(&self) -> bool {
-        false
-    }
 
     /// Answers a POST request for `path`, which includes any query. An error is a status with an
     /// empty body. The future is dropped if the dialer cancels. The service adds the response body
@@ -131,7 +121,11 @@ pub struct ListenerStatus {
 
 /// What the connections of one listening socket share.
 pub struct Listener {
-    tls_config: Arc<ServerConfig>,
+    /// At a relay, only for clients of earlier releases.
+    pinned_config: Arc<ServerConfig>,
+    /// Present at a relay.
+    website: Option<Arc<Website>>,
+    sessions: SessionAccounts,
     limits: Limits,
     budget: Arc<Budget>,
     idle: IdleConnections,
@@ -141,26 +135,47 @@ pub struct Listener {
     accept_pause_count: AtomicUsize,
 }
 
-type Http2Connection = h2::server::Connection<BatchedStream<TcpStream>, QueuedBody>;
-
-/// Serves `service` under `key` until the future is dropped, which closes every connection.
+/// Serves `service` as a gateway under `key` until the future is dropped, which closes every connection.
 pub async fn serve(
     socket: TcpListener,
     key: &SigningKey,
     limits: Limits,
     service: Arc<dyn Service>,
 ) -> Result<Infallible, ChannelError> {
-    Ok(Listener::new(key, limits, service)?.accept_connections(socket).await)
+    Ok(Listener::new(key, None, limits, service)?.accept_connections(socket, None).await)
+}
+
+/// Like [`serve`], as a relay with a self-signed certificate.
+pub async fn serve_https(
+    socket: TcpListener,
+    key: &SigningKey,
+    limits: Limits,
+    service: Arc<dyn Service>,
+) -> Result<Infallible, ChannelError> {
+    let website = Website::new(SigningKey::from_bytes(&key.to_bytes()), None)?;
+    Ok(Listener::create_https(website, limits, service)?.accept_connections(socket, None).await)
 }
 
 impl Listener {
-    pub fn new(
+    /// Returns a relay's listener.
+    pub fn create_https(
+        website: Arc<Website>,
+        limits: Limits,
+        service: Arc<dyn Service>,
+    ) -> Result<Arc<Self>, ChannelError> {
+        Self::new(&website.key, Some(website.clone()), limits, service)
+    }
+
+    fn new(
         key: &SigningKey,
+        website: Option<Arc<Website>>,
         limits: Limits,
         service: Arc<dyn Service>,
     ) -> Result<Arc<Self>, ChannelError> {
         Ok(Arc::new(Self {
-            tls_config: tls::create_listener_config(key, service.has_client_dialers())?,
+            pinned_config: tls::create_listener_config(key, website.is_some())?,
+            website,
+            sessions: SessionAccounts::default(),
             limits,
             budget: Budget::new(limits.memory_budget_bytes),
             idle: IdleConnections::default(),
@@ -178,24 +193,30 @@ impl Listener {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> Result<(), ChannelError> {
+    async fn serve_web_server(self: Arc<Self>, stream: TcpStream) -> Result<(), ChannelError> {
+        let _token = self.connection_token.clone();
+        socket::configure_stream(&stream)?;
+        self.serve_http1(stream).await
+    }
+
+    async fn serve_connection(self: Arc<Self>, socket: Socket) -> Result<(), ChannelError> {
         let _token = self.connection_token.clone();
         let read_bytes = Arc::new(AtomicUsize::new(0));
-        let handshake = self.accept_handshake(stream, read_bytes.clone());
+        let handshake = self.accept_handshake(socket, read_bytes.clone());
         let handshake_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_HANDSHAKE_TIMEOUT;
         let start = Instant::now();
         let account = Account::new(self.budget.clone());
-        let mut idle_delay = self.limits.stall_timeout / FIRST_REQUEST_DIVISOR;
-        let (mut connection, is_outdated) = tokio::select! {
-            connection = timeout(handshake_timeout, handshake) => connection??,
+        let mut idle_delay = self.get_first_idle_delay();
+        let accepted = tokio::select! {
+            accepted = timeout(handshake_timeout, handshake) => accepted??,
             never = self.idle.mark_idle(idle_delay, &account) => match never {},
         };
-        let stall_timeout = self.limits.stall_timeout
-            + HANDSHAKES_PER_STALL_TIMEOUT * start.elapsed().min(MAX_ROUND_TRIP);
-        let idle_timeout = self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT;
-        let max_extension = self.limits.stall_timeout * STALL_TIMEOUTS_PER_MAX_EXTENSION;
-        let mut stalled =
-            pin!(wait_until_stalled(&account, &self.budget, stall_timeout, max_extension));
+        let (mut connection, dialer) = match accepted {
+            Accepted::Http1(stream) => return Box::pin(self.serve_http1(stream)).await,
+            Accepted::Http2(connection, dialer) => (connection, dialer),
+        };
+        let stall_timeout = self.get_stall_timeout(start.elapsed());
+        let mut stalled = pin!(self.wait_until_stalled(&account, stall_timeout));
         let queue = Arc::new(SendQueue::default());
         loop {
             let accept_request = poll_fn(|context| {
@@ -207,126 +228,39 @@ impl Listener {
                 poll
             });
             let accepted = tokio::select! {
-                accepted = timeout(idle_timeout, accept_request) => match accepted {
+                accepted = timeout(self.get_idle_timeout(), accept_request) => match accepted {
                     Err(_) if account.is_in_use() => continue,
                     accepted => accepted?,
                 },
                 () = &mut stalled => return Err(ChannelError::TimedOut),
                 never = self.idle.mark_idle(idle_delay, &account) => match never {},
             };
-            idle_delay = stall_timeout;
             let Some((request, head_sender)) = accepted.transpose()? else { return Ok(()) };
-            let responder = Responder::new(head_sender, queue.clone());
-            let mut reservation = account.create_reservation();
-            if !is_outdated && reservation.reserve_bytes(REQUEST_OVERHEAD_BYTES).is_ok() {
-                let serve =
-                    self.clone().serve_request(request, responder, reservation, stall_timeout);
-                tokio::spawn(catch_future_panic(serve));
-            } else {
-                let status = match is_outdated {
-                    true => StatusCode::UPGRADE_REQUIRED,
-                    false => StatusCode::TOO_MANY_REQUESTS,
-                };
-                responder.finish_response(HttpResponse::from_status(status), reservation);
+            // Neither a greeting nor a page counts as a first request.
+            if self.website.is_none() || request.headers().contains_key(ROUTE_HEADER) {
+                idle_delay = stall_timeout;
             }
+            let sink = Sink::create_http2(head_sender, queue.clone());
+            self.start_request(request.map(Into::into), sink, dialer, &account, stall_timeout);
         }
     }
 
-    /// Also returns whether the dialer is of wire protocol 2.
-    async fn accept_handshake(
-        &self,
-        stream: TcpStream,
-        read_bytes: Arc<AtomicUsize>,
-    ) -> Result<(Http2Connection, bool), ChannelError> {
-        // A client that has waited in the backlog may have turned to another relay.
-        if stream.ready(Interest::READABLE).await?.is_read_closed() {
-            return Err(ChannelError::Io(ErrorKind::ConnectionAborted.into()));
-        }
-        socket::configure_stream(&stream)?;
-        // A route's algorithm overrides the listener's. Any refusal was logged at the start.
-        let _ = socket::select_bbr(&stream);
-        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
-        let is_outdated = !start
-            .client_hello()
-            .alpn()
-            .into_iter()
-            .flatten()
-            .any(|name| name == tls::APPLICATION_PROTOCOL);
-        let greeting = match is_outdated {
-            true => VERSION_2_GREETING.to_vec(),
-            false => encode_greeting(&self.service.get_greeting())?,
-        };
-        let mut written = Ok(());
-        let handshake = start.into_stream_with(self.tls_config.clone(), |tls| {
-            written = tls.writer().write_all(&greeting);
-        });
-        written?;
-        let stream = BatchedStream::new(handshake.await?, read_bytes);
-        let connection = h2::server::Builder::new()
-            .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
-            .max_header_list_size(MAX_HEADER_LIST_BYTES)
-            .initial_window_size(RECEIVE_WINDOW_BYTES)
-            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-            // Hedging cancels requests in bursts. The default limit would close a pooled
-            // connection for that, and the memory budget already bounds the cost of a reset flood.
-            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
-            .handshake(stream)
-            .await?;
-        Ok((connection, is_outdated))
+    fn get_first_idle_delay(&self) -> Duration {
+        self.limits.stall_timeout / FIRST_REQUEST_DIVISOR
     }
 
-    async fn serve_request(
-        self: Arc<Self>,
-        request: Request<RecvStream>,
-        responder: Responder,
-        mut reservation: Reservation,
-        stall_timeout: Duration,
-    ) {
-        let uri = request.uri().clone();
-        let answer = {
-            let mut answering =
-                pin!(self.answer_request(request, &mut reservation, &responder, stall_timeout));
-            tokio::select! {
-                biased;
-                () = responder.wait_for_cancellation() => {
-                    let delay = self.service.sample_cancellation_delay(uri.path());
-                    if !delay.is_zero() {
-                        let _ = timeout(delay, answering).await;
-                    }
-                    return;
-                }
-                answer = &mut answering => answer.unwrap_or_else(HttpResponse::from_status),
-            }
-        };
-        responder.finish_response(answer, reservation);
+    fn get_idle_timeout(&self) -> Duration {
+        self.limits.stall_timeout * STALL_TIMEOUTS_PER_IDLE_TIMEOUT
     }
 
-    async fn answer_request(
-        &self,
-        request: Request<RecvStream>,
-        reservation: &mut Reservation,
-        responder: &Responder,
-        stall_timeout: Duration,
-    ) -> Result<HttpResponse, StatusCode> {
-        let (head, stream) = request.into_parts();
-        if head.method != Method::POST {
-            return Err(StatusCode::METHOD_NOT_ALLOWED);
-        }
-        let reading = read_body(
-            stream,
-            self.limits.max_request_bytes,
-            Some(reservation),
-            Some(stall_timeout),
-        );
-        let body = reading.await.map_err(|error| match error {
-            ChannelError::TimedOut => StatusCode::REQUEST_TIMEOUT,
-            ChannelError::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
-            ChannelError::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            _ => StatusCode::BAD_REQUEST,
-        })?;
-        let path = head.uri.path_and_query().ok_or(StatusCode::BAD_REQUEST)?;
-        let answer = self.service.answer_request(path.as_str(), body, reservation, responder);
-        timeout(REQUEST_TIMEOUT, answer).await.map_err(|_| StatusCode::BAD_GATEWAY)?
+    fn get_stall_timeout(&self, handshake_time: Duration) -> Duration {
+        self.limits.stall_timeout
+            + HANDSHAKES_PER_STALL_TIMEOUT * handshake_time.min(MAX_ROUND_TRIP)
+    }
+
+    async fn wait_until_stalled(&self, account: &Account, stall_timeout: Duration) {
+        let max_extension = self.limits.stall_timeout * STALL_TIMEOUTS_PER_MAX_EXTENSION;
+        read_progress::wait_until_stalled(account, &self.budget, stall_timeout, max_extension).await
     }
 }
 

@@ -1,5 +1,7 @@
 use std::net::Ipv4Addr;
 
+use http::Request;
+use qcf_protocol::RelayEntry;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpSocket,
@@ -8,7 +10,11 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use super::*;
-use crate::{Connection, ConnectionOptions};
+use crate::{
+    Connection, ConnectionOptions, HttpsHandshake,
+    greeting::{encode_greeting, read_greeting},
+    tls_records::WAIT_NOTICE,
+};
 
 /// The client preface and an empty SETTINGS frame.
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
@@ -21,10 +27,6 @@ impl Service for NoService {
         Bytes::new()
     }
 
-    fn has_client_dialers(&self) -> bool {
-        true
-    }
-
     async fn answer_request(
         &self,
         _: &str,
@@ -34,6 +36,55 @@ impl Service for NoService {
     ) -> Result<HttpResponse, StatusCode> {
         Err(StatusCode::NOT_FOUND)
     }
+}
+
+fn get_relay_entry() -> RelayEntry {
+    let key = SigningKey::from_bytes(&[1; 32]).get_public_key();
+    RelayEntry { address: "localhost:443".into(), key }
+}
+
+fn create_relay(memory_budget_bytes: usize) -> Arc<Listener> {
+    let stall_timeout = Duration::from_secs(60);
+    let limits =
+        Limits { max_connections: 1, max_request_bytes: 1, memory_budget_bytes, stall_timeout };
+    let website = Website::new(SigningKey::from_bytes(&[1; 32]), None).unwrap();
+    Listener::create_https(website, limits, Arc::new(NoService)).unwrap()
+}
+
+/// Returns a socket, to which the relay has written `notice_bytes` of a wait notice, and the relay's task.
+async fn connect_to_relay(
+    notice_bytes: usize,
+) -> (TcpStream, impl Future<Output = Result<(), ChannelError>>) {
+    let listener = crate::bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let dialer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (mut stream, _) = listener.accept().await.unwrap();
+    stream.write_all(&WAIT_NOTICE[..notice_bytes]).await.unwrap();
+    (dialer, create_relay(1 << 20).serve_connection(Socket { stream, skip_bytes: notice_bytes }))
+}
+
+#[tokio::test]
+async fn requests_of_one_session_share_its_part_of_the_budget_across_http1_connections() {
+    let relay = create_relay(1 << 20);
+    // Returns the connection, and whether the relay has refused the request without awaiting its body.
+    let start_request = async |session: u128| {
+        let (mut near_end, far_end) = tokio::io::duplex(1 << 10);
+        let head = format!(
+            "POST / HTTP/1.1\r\nX-Session-Id: {session:032x}\r\nX-Route: /\r\nContent-Length: 1\r\n\
+             Expect: 100-continue\r\n\r\n"
+        );
+        near_end.write_all(head.as_bytes()).await.unwrap();
+        let relay = relay.clone();
+        tokio::spawn(async move { relay.serve_http1(far_end).await });
+        let mut response = Vec::with_capacity(1 << 10);
+        near_end.read_buf(&mut response).await.unwrap();
+        (near_end, String::from_utf8(response).unwrap().contains("X-Status: 429"))
+    };
+    let mut connections = Vec::new();
+    while let (connection, false) = start_request(1).await {
+        connections.push(connection);
+    }
+    assert_eq!(relay.get_status().memory_used_bytes, 1 << 19);
+    assert!(!start_request(2).await.1);
 }
 
 #[tokio::test]
@@ -86,13 +137,22 @@ async fn request_whose_body_stalls_gets_status_408() {
     tokio::spawn(async move { serve(listener, &key, limits, Arc::new(NoService)).await });
 
     let mut stream = connector.connect(Ipv4Addr::UNSPECIFIED.into(), stream).await.unwrap();
-    crate::greeting::read_greeting(&mut stream).await.unwrap();
+    read_greeting(&mut stream).await.unwrap();
     let (mut sender, connection) = h2::client::handshake(stream).await.unwrap();
     tokio::spawn(connection);
     let request = Request::post("https://qcf/request").body(()).unwrap();
     let (response, mut body) = sender.send_request(request, false).unwrap();
     body.send_data(Bytes::from_static(b"unfinished"), false).unwrap();
     assert_eq!(response.await.unwrap().status(), StatusCode::REQUEST_TIMEOUT);
+}
+
+#[tokio::test]
+async fn client_of_version_4_learns_the_version_of_a_relay() {
+    let (stream, server) = connect_to_relay(0).await;
+    let connector = tls::create_connector(&get_relay_entry().key).unwrap();
+    tokio::spawn(server);
+    let mut stream = connector.connect(Ipv4Addr::UNSPECIFIED.into(), stream).await.unwrap();
+    assert_eq!(read_greeting(&mut stream).await.unwrap(), "");
 }
 
 #[tokio::test]
@@ -107,7 +167,7 @@ async fn client_of_version_2_gets_status_426() {
     let listener = crate::bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
     let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let connector = tls::create_connector(&key.get_public_key()).unwrap();
-    tokio::spawn(async move { serve(listener, &key, limits, Arc::new(NoService)).await });
+    tokio::spawn(async move { serve_https(listener, &key, limits, Arc::new(NoService)).await });
 
     let connector = connector.with_alpn(vec![b"qcf/2".to_vec()]);
     let mut stream = connector.connect(Ipv4Addr::UNSPECIFIED.into(), stream).await.unwrap();
@@ -136,22 +196,22 @@ async fn listener_of_version_2_is_reported_as_a_mismatch() {
     assert!(error.starts_with("version mismatch: it uses wire protocol 2"), "{error}");
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn dialer_counts_a_wait_notice_and_completes_its_handshake() {
-    let (key, meter) = (SigningKey::from_bytes(&[1; 32]), Arc::<crate::LinkMeter>::default());
-    let (dialer_end, mut listener_end) = tokio::io::duplex(1 << 16);
-    let accept = async {
-        listener_end.write_all(&crate::tls_records::WAIT_NOTICE).await.unwrap();
-        sleep(Duration::from_secs(20)).await;
-        let acceptor = TlsAcceptor::from(tls::create_listener_config(&key, true).unwrap());
-        let mut stream = acceptor.accept(listener_end).await.unwrap();
-        stream.write_all(&encode_greeting(b"").unwrap()).await.unwrap();
-        stream
-    };
-    let (pinned_key, options) = (key.get_public_key(), ConnectionOptions::new(0, Duration::ZERO));
-    let dial = Connection::establish_with_meter(dialer_end, &pinned_key, options, meter.clone());
-    tokio::join!(dial, accept).0.unwrap();
-    assert_eq!((meter.get_wait_notice_count(), meter.get_round_trip()), (1, Duration::ZERO));
+    let (stream, server) = connect_to_relay(WAIT_NOTICE.len()).await;
+    let meter = Arc::<crate::LinkMeter>::default();
+    let observed_meter = meter.clone();
+    let accept = tokio::spawn(async move {
+        while observed_meter.get_wait_notice_count() == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        tokio::spawn(server);
+        observed_meter.get_round_trip()
+    });
+    let handshake = HttpsHandshake::start(stream, &get_relay_entry(), meter.clone()).await.unwrap();
+    handshake.finish(ConnectionOptions::new(0, Duration::ZERO)).await.unwrap();
+    let notice_time = accept.await.unwrap();
+    assert_eq!((meter.get_wait_notice_count(), meter.get_round_trip()), (1, notice_time));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! The SOCKS5 proxy that a profile keeps until the user removes it.
+//! The proxy that a profile keeps until the user removes it.
 //!
 //! One direct connection would show a relay the network address that polls a request's replies.
 
@@ -45,7 +45,8 @@ impl Entry for StoredProxy {
 }
 
 impl Profile {
-    /// Returns the HOST:PORT of the proxy through which this profile makes every connection.
+    /// Returns the address of the proxy through which this profile makes every connection. It may hold a
+    /// password, so show it with [`crate::transport::format_proxy_url`].
     pub fn get_proxy_address(&self) -> Result<Option<String>, ProfileError> {
         Ok(self.get_proxy()?.map(|proxy| proxy.address))
     }

@@ -10,7 +10,7 @@ use super::{Code, CodeSource, ImapConfig, ImapError, SourceError, TlsMode};
 use crate::{
     Core,
     retry::Backoff,
-    transport::{DialPolicy, Socks5Dialer, Socks5Error},
+    transport::{DialPolicy, ProxyDialer, ProxyError},
 };
 
 /// Providers throttle accounts that search more often.
@@ -125,8 +125,8 @@ impl Route {
 /// because even a local proxy may be a tunnel to the loopback interface of another machine.
 async fn dial_server(config: &ImapConfig, route: &Route) -> io::Result<TcpStream> {
     route.check_policy().await?;
-    // Each connection has new credentials, and so its own circuit.
-    let proxy = route.proxy_address.clone().map(Socks5Dialer::new);
+    // Each SOCKS5 connection has new credentials, and so its own circuit.
+    let proxy = route.proxy_address.clone().map(ProxyDialer::new);
     let ImapConfig { host, port, tls, .. } = config;
     let is_loopback = is_loopback_host(host);
     if let Some(proxy) = proxy.filter(|_| !is_loopback || *tls != TlsMode::None) {
@@ -135,7 +135,7 @@ async fn dial_server(config: &ImapConfig, route: &Route) -> io::Result<TcpStream
             Err(_) => format!("{host}:{port}"),
         };
         match proxy.connect(&target).await {
-            Err(error) if is_loopback && !matches!(error, Socks5Error::Proxy(_)) => {}
+            Err(error) if is_loopback && !matches!(error, ProxyError::Proxy(_)) => {}
             result => return result.map_err(io::Error::other),
         }
     }

@@ -74,7 +74,7 @@ impl LinkTap {
         let view = watch::Sender::default();
         let listener_task = tokio::spawn(accept_connections(
             listener,
-            relay.address.into(),
+            relay.get_endpoint().into(),
             view.clone(),
             is_interfering,
         ));

@@ -94,7 +94,7 @@ impl Core {
         )
     }
 
-    /// Uses the network's relays, through the SOCKS5 proxy at `proxy_address` if there is one.
+    /// Uses the network's relays, through the proxy at `proxy_address` if there is one.
     /// `round_trip` replaces the default of [`Timing::round_trip`]. Does no I/O.
     pub fn with_standard_transport(
         network: Network,

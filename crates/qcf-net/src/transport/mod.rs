@@ -1,7 +1,7 @@
 //! How a request reaches one server without revealing who sent it.
 //!
 //! [`RelayTransport`] seals each request to its server and sends it through one of the network's
-//! relays, directly or through an anonymity network such as Tor or Nym.
+//! relays, directly, through an HTTP proxy, or through an anonymity network such as Tor or Nym.
 
 mod connector;
 mod context;
@@ -11,10 +11,10 @@ mod exchange;
 mod health;
 mod lag;
 mod pool;
+mod proxy;
 mod queue;
 mod relay;
 mod selection;
-mod socks5;
 
 use std::sync::Arc;
 
@@ -24,6 +24,7 @@ pub use dial_policy::{DialPolicy, DialRefusal};
 use futures::stream::BoxStream;
 pub use health::{RelayHealth, RelayState};
 pub use pool::Pooling;
+pub use proxy::{ProxyDialer, ProxyError, format_proxy_url, is_http_proxy, parse_proxy_url};
 pub use qcf_channel::LinkMeter;
 use qcf_crypto::ed25519;
 use qcf_protocol::{
@@ -31,14 +32,13 @@ use qcf_protocol::{
     oblivious::SealError, version::VersionMismatch,
 };
 pub use relay::RelayTransport;
-pub use socks5::{Socks5Dialer, Socks5Error};
 
 /// Delivers requests to servers. It verifies nothing in a response but its encryption.
 ///
 /// Dropping a method's future cancels it.
 #[async_trait]
 pub trait Transport: Send + Sync {
-    /// Returns the HOST:PORT of the SOCKS5 proxy through which every connection goes, if any.
+    /// Returns the address of the proxy through which every connection goes, if any.
     fn get_proxy_address(&self) -> Option<&str> {
         None
     }
@@ -142,7 +142,7 @@ pub enum ErrorKind {
     /// The caller should back off: another server is no remedy, and no server can cause this.
     #[error("the relays are overloaded")]
     RelayOverloaded,
-    #[error("the SOCKS5 proxy is unavailable: {0}")]
+    #[error("the proxy is unavailable: {0}")]
     ProxyUnavailable(String),
     /// The [`DialPolicy`] has refused the connection, so nothing was dialed.
     #[error("this client refuses to connect: {0}")]

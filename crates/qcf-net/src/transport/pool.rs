@@ -16,7 +16,8 @@ use futures::{
 };
 use parking_lot::Mutex;
 use qcf_channel::{
-    ChannelError, Connection, ConnectionOptions, LinkMeter, MAX_GREETING_BYTES, connect_tcp,
+    ChannelError, Connection, ConnectionOptions, HttpsHandshake, LinkMeter, MAX_GREETING_BYTES,
+    connect_tcp,
 };
 use qcf_crypto::ed25519;
 use qcf_protocol::{
@@ -28,8 +29,9 @@ use tokio::time::Instant;
 use tokio_util::io::InspectReader;
 
 use super::{
-    ErrorKind, OperationContext, Socks5Dialer, Socks5Error,
+    ErrorKind, OperationContext, ProxyDialer, ProxyError,
     dial::{DialProgress, Route, Stage},
+    proxy::select_route,
 };
 
 /// Once one connection has stalled, another that lags this long does not show a working link.
@@ -114,7 +116,7 @@ struct Relay {
 /// The parameters of one dial.
 struct DialOptions {
     route: Route,
-    proxy: Option<Socks5Dialer>,
+    proxy: Option<ProxyDialer>,
     meter: Arc<LinkMeter>,
     progress: DialProgress,
 }
@@ -146,7 +148,7 @@ impl Pool {
     }
 
     pub fn get_route(&self) -> Route {
-        if self.proxy_address.is_some() { Route::ANONYMITY_NETWORK } else { Route::DIRECT }
+        select_route(self.proxy_address.as_deref())
     }
 
     pub fn list_relay_indexes(&self) -> Vec<usize> {
@@ -230,8 +232,7 @@ impl Pool {
     }
 
     fn create_dial(&self, relay_index: usize, meter: Arc<LinkMeter>) -> (Dial, DialProgress) {
-        // New credentials give a new circuit, and the last one may be what failed.
-        let proxy = self.proxy_address.clone().map(Socks5Dialer::new);
+        let proxy = self.proxy_address.clone().map(ProxyDialer::new);
         let progress = DialProgress::default();
         let options =
             DialOptions { route: self.get_route(), proxy, meter, progress: progress.clone() };
@@ -351,13 +352,13 @@ impl Relay {
         options: DialOptions,
     ) -> Result<RelayConnection, ErrorKind> {
         let DialOptions { route: Route { silence_timeout, .. }, proxy, meter, progress } = options;
-        let RelayEntry { address, key } = &self.entry;
+        let address = &self.entry.get_endpoint();
         let stream = match proxy {
             None => self.check_stage(progress.run_stage(Stage::Tcp, connect_tcp(address)).await)?,
             Some(proxy) => {
                 proxy.open_tunnel(address, &progress).await.map_err(|error| match error {
-                    Socks5Error::Proxy(cause) => ErrorKind::ProxyUnavailable(cause),
-                    error @ Socks5Error::Target(_) => self.describe_failure(error),
+                    ProxyError::Proxy(cause) => ErrorKind::ProxyUnavailable(cause),
+                    error @ ProxyError::Target(_) => self.describe_failure(error),
                 })?
             }
         };
@@ -367,12 +368,13 @@ impl Relay {
         });
         let (options, notices) =
             (ConnectionOptions::new(MAX_SEALED_SIZE, silence_timeout), meter.clone());
-        let mut handshake = Connection::establish_with_meter(stream, key, options, meter).boxed();
+        let mut handshake = HttpsHandshake::start(stream, &self.entry, meter).boxed();
         let mut result = progress.run_stage(Stage::Handshake, &mut handshake).await;
         if result.is_err() && notices.get_wait_notice_count() > 0 {
             result = progress.run_stage(Stage::Queue, handshake).await;
         }
-        let channel = self.check_stage(result)?;
+        let greeting = self.check_stage(result)?.finish(options);
+        let channel = self.check_stage(progress.run_stage(Stage::Greeting, greeting).await)?;
         let greeting = codec::decode(channel.get_greeting(), MAX_GREETING_BYTES)
             .map_err(|error| self.describe_failure(error))?;
         Ok(RelayConnection {

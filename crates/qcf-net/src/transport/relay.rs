@@ -48,8 +48,8 @@ impl RelayTransport {
         Self { pool: Pool::new(relays, pooling, None) }
     }
 
-    /// Makes every connection through the SOCKS5 proxy at `proxy_address`, which has the form
-    /// `host:port`. Each operation has its own connections, and each of those its own credentials.
+    /// Makes every connection through the proxy at `proxy_address`: `host:port` for SOCKS5, or an
+    /// `http` URL. Each operation has its own connections.
     pub fn with_proxy(relays: &[RelayEntry], proxy_address: String) -> Self {
         Self { pool: Pool::new(relays, Pooling::PerOperation, Some(proxy_address)) }
     }

@@ -32,7 +32,7 @@ use crate::{
     constants::{
         MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_PERIOD_MS, MIN_SERVER_COUNT, SLOT_LIFETIME_MS,
     },
-    endpoint::require_endpoint,
+    endpoint::{extract_https_endpoint, require_relay_address},
     error::{Field, require, require_equal, require_range},
     slot::SlotTable,
 };
@@ -63,9 +63,10 @@ pub struct Genesis {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayEntry {
-    /// `host:port`.
+    /// An `https` URL, whose certificate an authority has issued, or `host:port`, whose certificate
+    /// `key` signs.
     pub address: String,
-    /// The relay's TLS key.
+    /// The key that signs the relay's greeting.
     pub key: ed25519::PublicKey,
 }
 
@@ -109,8 +110,21 @@ struct EpochRoster {
 
 impl RelayEntry {
     pub fn validate(&self) -> Result<(), VerifyError> {
-        require_endpoint(Field::RelayAddress, &self.address)?;
+        require_relay_address(&self.address)?;
         Ok(self.key.validate()?)
+    }
+
+    pub fn has_url(&self) -> bool {
+        self.address.starts_with("https://")
+    }
+
+    pub fn get_url(&self) -> String {
+        if self.has_url() { self.address.clone() } else { format!("https://{}/", self.address) }
+    }
+
+    /// Returns the `host:port` to connect to.
+    pub fn get_endpoint(&self) -> String {
+        extract_https_endpoint(&self.address).unwrap_or_else(|| self.address.clone())
     }
 }
 

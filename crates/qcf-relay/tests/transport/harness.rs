@@ -17,7 +17,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use qcf_channel::gateway::Handler;
-use qcf_channel::{Connection, ConnectionOptions, MAX_GREETING_BYTES};
+use qcf_channel::{Connection, ConnectionOptions, HttpsHandshake, MAX_GREETING_BYTES};
 use qcf_net::transport::{
     ErrorKind, OperationContext, Pooling, RelayTransport, Transport, TransportError,
     TransportStream,
@@ -194,11 +194,11 @@ impl Cluster {
 
     /// Opens a connection to relay 0, for requests that the client would not send.
     pub async fn connect_relay(&self) -> Connection {
-        let RelayEntry { address, key } = &self.relay_entries[0];
+        let relay = &self.relay_entries[0];
         let options = ConnectionOptions::new(MAX_SEALED_SIZE, Duration::from_secs(60));
-        Connection::establish(qcf_channel::connect_tcp(address).await.unwrap(), key, options)
-            .await
-            .unwrap()
+        let stream = qcf_channel::connect_tcp(&relay.get_endpoint()).await.unwrap();
+        let handshake = HttpsHandshake::start(stream, relay, Arc::default()).await.unwrap();
+        handshake.finish(options).await.unwrap()
     }
 }
 

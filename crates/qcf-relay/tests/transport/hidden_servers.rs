@@ -104,7 +104,7 @@ async fn count_steered_servers(cluster: &Cluster, tactic: Tactic, has_honest_rel
         stall_timeout: Duration::from_secs(60),
     };
     let service = relay.clone();
-    tasks.spawn(async move { qcf_channel::serve(listener, &key, limits, service).await });
+    tasks.spawn(async move { qcf_channel::serve_https(listener, &key, limits, service).await });
 
     let transport = Arc::new(RelayTransport::new(&relays, Pooling::PerOperation));
     let timing = Timing { hedge_width: 1, timeout: Duration::from_secs(60), ..Timing::default() };

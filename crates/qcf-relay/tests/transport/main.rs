@@ -1,10 +1,12 @@
 //! Real clients, relays and gateways over loopback sockets.
 
+mod certificates;
 mod combined_faults;
 mod failover;
 mod forwarding;
 mod harness;
 mod hidden_servers;
+mod https;
 mod keys;
 mod metrics;
 mod mixes;
@@ -16,3 +18,5 @@ mod slow_upstream;
 mod socks5;
 mod stalling;
 mod streams;
+#[cfg(feature = "interop-tests")]
+mod web_software;

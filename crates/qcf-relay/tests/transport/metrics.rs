@@ -9,7 +9,8 @@ use tokio::{
 };
 
 use crate::{
-    harness::{Cluster, read_records, wait_until},
+    certificates::{AUTHORITY, prepare_cluster},
+    harness::{read_records, wait_until},
     node::Node,
 };
 
@@ -24,7 +25,8 @@ async fn fetch_metrics(address: SocketAddr) -> String {
 
 #[tokio::test]
 async fn metrics_follow_requests_and_servers_and_cover_the_example_alerts() {
-    let (mut cluster, admin_port) = (Cluster::prepare(1), Node::reserve_port());
+    let mut cluster = prepare_cluster(&AUTHORITY.issue_certificate("localhost", 3000));
+    let admin_port = Node::reserve_port();
     let address = admin_port.get_address();
     cluster.relay_configs[0].admin_listen = Some(address);
     cluster.start_all();

@@ -147,7 +147,9 @@ async fn relay_that_sends_junk_at_the_rate_of_a_slow_link_does_not_hold_a_send()
         memory_budget_bytes: 1 << 26,
         stall_timeout: Duration::from_secs(60),
     };
-    junk.start(|listener| async move { qcf_channel::serve(listener, &key, limits, service).await });
+    junk.start(|listener| async move {
+        qcf_channel::serve_https(listener, &key, limits, service).await
+    });
     throttle.start(|it| throttle_relay(it, junk_address, 1000, Duration::from_millis(100)));
     let (relays, server) = ([entry, cluster.relay_entries[0].clone()], cluster.get_server(0));
     let request = Request::Fresh(Nonce([1; 32]), MailboxQuery(Vec::new()));

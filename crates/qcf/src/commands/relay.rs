@@ -43,7 +43,7 @@ fn initialize_key(config: &RelayConfig) -> CommandResult {
     };
     let address = config.listen;
     let text = format!(
-        "# Add this to the network file, with the address at which clients reach the relay.\n\
+        "# Add this to the network file, with the URL or the address at which clients reach the relay.\n\
         [[relays]]\naddress = \"{address}\"\nkey = \"{key}\""
     );
     Ok(Report::new(json!({ "address": address, "key": key }), text))

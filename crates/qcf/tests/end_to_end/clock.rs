@@ -1,11 +1,12 @@
 //! Clients whose clock is wrong, through libfaketime.
 
-use std::process::Command;
+use std::{fs, process::Command};
 
 use qcf::runtime::get_unix_time_ms;
+use qcf_relay::RelayConfig;
 use serde_json::Value;
 
-use crate::harness::{TestClient, TestCluster};
+use crate::harness::{TestClient, TestCluster, run_program};
 
 const DAY_S: i64 = 86_400;
 /// Debian's, in which the loader expands `$LIB`. The program `faketime` fails if a killed process with
@@ -67,4 +68,46 @@ fn wrong_clock_fails_nothing_and_erases_no_key_or_cursor() {
         assert!(fetched["mailboxes"][0]["start"].as_u64() > sent["position"].as_u64());
         assert_eq!(fetched["messages"][0]["note"], "second");
     }
+}
+
+#[test]
+fn certificate_of_a_relay_is_accepted_whatever_the_clock_and_only_from_a_named_authority() {
+    let cluster = TestCluster::launch(4);
+    let relay = &cluster.list_relays()[0];
+    let create_certificate = "openssl req -x509 -newkey rsa:2048 -nodes -days 30";
+    let script = format!(
+        "{create_certificate} -subj /CN=root -keyout root.key -out root.pem 2>&1 &&
+        {create_certificate} -subj /CN=site -keyout key.pem -out chain.pem -CA root.pem -CAkey root.key \
+            -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE 2>&1"
+    );
+    run_program(Command::new("sh").args(["-c", &script]).current_dir(relay.get_directory()));
+    let config = RelayConfig {
+        certificate_file: Some("chain.pem".into()),
+        certificate_key_file: Some("key.pem".into()),
+        ..RelayConfig::load(&relay.get_config_file()).unwrap()
+    };
+    fs::write(relay.get_config_file(), toml::to_string(&config).unwrap()).unwrap();
+    relay.kill().unwrap();
+    cluster.start_relay(0).unwrap();
+
+    let mut client = cluster.create_client("reader");
+    let mut table: toml::Table = fs::read_to_string(&client.network_file).unwrap().parse().unwrap();
+    table["relays"].as_array_mut().unwrap().truncate(1);
+    table["relays"][0]["address"] = format!("https://localhost:{}/", config.listen.port()).into();
+    client.network_file = cluster.get_path("url.toml");
+    fs::write(&client.network_file, table.to_string()).unwrap();
+    let run_status = |variable, offset_s| {
+        let mut command = client.build_command(&["status"]);
+        command.0.envs(WrongClock::new(offset_s).0);
+        command.with_variable(variable, relay.get_directory().join("root.pem")).run_json()
+    };
+    for offset_s in [0, -3 * DAY_S, 36_525 * DAY_S] {
+        assert_eq!(
+            run_status("QCF_CA_FILE", offset_s).expect_json(0)["relays"][0]["state"],
+            "active"
+        );
+    }
+    // The system's roots are where an employer installs its authority.
+    let status = run_status("SSL_CERT_FILE", 0).expect_json(1).to_string();
+    assert!(status.contains("its certificate is not accepted"), "{status}");
 }

@@ -104,11 +104,54 @@ fn imap_is_reached_only_through_the_proxy() {
         let size = stream.read(&mut message).unwrap();
         message[..size].to_vec()
     });
-    command.run_json().expect_error(1, "SOCKS5 proxy");
+    command.run_json().expect_error(1, "the proxy does not reach it");
     let connect_by_name = [&[5, 1, 0, 3, 5][..], b"127.1", &imap_port.to_be_bytes()].concat();
     assert_eq!(proxy_thread.join().unwrap(), connect_by_name);
     imap.set_nonblocking(true).unwrap();
     assert!(imap.accept().is_err());
+}
+
+#[test]
+fn profile_keeps_an_http_proxy_which_resolves_names_and_no_output_has_its_password() {
+    let (directory, proxy) =
+        (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = proxy.local_addr().unwrap();
+    let create_command = |arguments: &[&str]| {
+        QcfCommand::new(arguments)
+            .with_variable("QCF_NETWORK", NETWORK_FILE)
+            .with_variable("QCF_PROFILE", directory.path())
+            .with_variable("QCF_IMAP_PASSWORD", "mail")
+    };
+    let proxy_thread = std::thread::spawn(move || {
+        [(); 2].map(|()| {
+            let (mut stream, mut message) = (proxy.accept().unwrap().0, [0; 512]);
+            let size = stream.read(&mut message).unwrap();
+            stream.write_all(b"HTTP/1.1 407 Denied\r\n\r\n").unwrap();
+            String::from_utf8(message[..size].into()).unwrap()
+        })
+    });
+    let register = ["register", "ada@news.example", "--imap", "mail.invalid"];
+    let outputs = [
+        create_command(&register).with_option("--proxy", format!("http://Ada:Secret@{address}")),
+        create_command(&register),
+        create_command(&["proxy"]),
+    ]
+    .map(QcfCommand::run_json);
+    outputs[..2]
+        .iter()
+        .for_each(|output| output.expect_error(1, "refuses the user name or password"));
+    assert_eq!(outputs[2].expect_json(0)["proxy"], format!("http://{address}"));
+    assert!(
+        outputs.iter().all(|it| !it.stdout.contains("Secret") && !it.stderr.contains("Secret"))
+    );
+    for request in proxy_thread.join().unwrap() {
+        assert!(
+            request.starts_with("CONNECT mail.invalid:993 ")
+                && request.contains("QWRhOlNlY3JldA==")
+        );
+    }
+    let both = create_command(&["status", "--proxy", "http://127.0.0.1:9"]);
+    both.with_variable("QCF_SOCKS5", "127.0.0.1:9").run_json().expect_error(2, "--socks5");
 }
 
 #[test]

@@ -16,10 +16,12 @@ pub enum Stage {
     ProxyGreeting,
     /// The proxy's connection to the relay.
     Tunnel,
-    /// The relay's proof of its key, and its greeting.
+    /// The TLS handshake.
     Handshake,
     /// The same, from a relay that has said that it is overloaded.
     Queue,
+    /// The relay's greeting, which proves its key.
+    Greeting,
 }
 
 /// The stage of a dial, which every call that shares the dial can follow.
@@ -32,7 +34,7 @@ pub struct StageTimeout(pub Stage);
 impl Stage {
     pub fn get_idle_timeout(self) -> Duration {
         match self {
-            Self::Tcp | Self::ProxyGreeting | Self::Handshake => IDLE_TIMEOUT,
+            Self::Tcp | Self::ProxyGreeting | Self::Handshake | Self::Greeting => IDLE_TIMEOUT,
             Self::Tunnel => TUNNEL_TIMEOUT,
             Self::Queue => RACE_TIMEOUT - IDLE_TIMEOUT,
         }
@@ -89,6 +91,7 @@ impl fmt::Display for StageTimeout {
             Stage::Tunnel => "connection",
             Stage::Handshake => "TLS handshake",
             Stage::Queue => "admission to the TLS handshake",
+            Stage::Greeting => "greeting",
         };
         write!(formatter, "no {subject} within {:?}", self.0.get_idle_timeout())
     }

@@ -52,6 +52,9 @@ impl Route {
         lag_timeout: Duration::from_secs(2),
     };
 
+    /// The proxy's own connection and name lookup add to a dial.
+    pub const HTTP_PROXY: Self = Self { dial_delay: Duration::from_millis(800), ..Self::DIRECT };
+
     /// A circuit takes one round trip to connect once it is built, and often pauses for a few seconds.
     pub const ANONYMITY_NETWORK: Self = Self {
         dial_delay: MAX_ROUND_TRIP.saturating_add(Duration::from_secs(2)),

@@ -144,7 +144,7 @@ impl ConnectionArguments {
     }
 
     fn connect(&self, network: Network, new_relays: &[RelayEntry]) -> Result<Core, CommandError> {
-        connect_with_extra_relays(network, new_relays, self.proxy.socks5.clone()).or_bad_input()
+        connect_with_extra_relays(network, new_relays, self.proxy.get_address()).or_bad_input()
     }
 }
 

@@ -99,12 +99,12 @@ impl ProfileArguments {
         path.context("no network file: pass --network FILE or set QCF_NETWORK").or_bad_input()
     }
 
-    /// Opens the profile of a command that has no `--socks5`.
+    /// Opens the profile of a command that has no proxy option.
     pub fn open_profile(&self) -> Result<Profile, CommandError> {
         self.open_profile_with(|| self.unlock_profile())
     }
 
-    /// If `open` creates the profile, stores the proxy of `QCF_SOCKS5` in it, since the next command
+    /// If `open` creates the profile, stores the proxy of the environment in it, since the next command
     /// may run without that variable.
     pub fn open_profile_with(
         &self,
@@ -219,7 +219,7 @@ impl ProfileArguments {
 impl ClientArguments {
     /// Uses the proxy of the named profile. Creates that profile only to keep a new proxy.
     pub fn create_core(&self) -> Result<Core, CommandError> {
-        self.create_core_with(self.proxy.socks5.is_some())
+        self.create_core_with(self.proxy.get_address().is_some())
     }
 
     fn create_core_with(&self, creates_profile: bool) -> Result<Core, CommandError> {
@@ -228,7 +228,7 @@ impl ClientArguments {
         let has_profile = directory.is_some_and(|path| creates_profile || Profile::exists(path));
         let profile = match has_profile.then(|| self.profile.unlock_profile()).transpose() {
             // The command needs nothing from the profile.
-            Err(error) if self.proxy.socks5.is_some() => {
+            Err(error) if self.proxy.get_address().is_some() => {
                 print_warning(format!(
                     "the proxy was not stored for later commands: {:#}",
                     error.cause
@@ -249,11 +249,11 @@ impl ClientArguments {
         })
     }
 
-    /// Returns the proxy of `--socks5`, which `profile` then keeps, or else that of `profile`.
+    /// Returns the proxy of the options, which `profile` then keeps, or else that of `profile`.
     fn select_proxy(&self, profile: Option<&Profile>) -> Result<Option<String>, CommandError> {
         let address = match profile {
-            Some(profile) => store_proxy(profile, self.proxy.socks5.as_deref())?,
-            None => self.proxy.socks5.clone(),
+            Some(profile) => store_proxy(profile, self.proxy.get_address().as_deref())?,
+            None => self.proxy.get_address(),
         };
         if address.is_none() {
             warn_of_ignored_proxy();
@@ -274,7 +274,7 @@ impl ClientArguments {
         let (network, profile) = self.profile.open_network_and_profile()?;
         self.select_proxy(Some(&profile))?;
         // The client stores the proxy that it is given, so it gets only one that the user has named.
-        let proxy_address = self.proxy.socks5.clone();
+        let proxy_address = self.proxy.get_address();
         let client =
             Client::open_with_transport(network, profile, proxy_address, self.get_round_trip())
                 .map_err(convert_error)?;

@@ -68,7 +68,7 @@ pub enum Command {
     Address(address::Arguments),
     /// Set, change or remove the passphrase of a profile (offline)
     Passphrase(passphrase::Arguments),
-    /// Show, set or remove the SOCKS5 proxy that a profile keeps (offline)
+    /// Show, set or remove the proxy that a profile keeps (offline)
     Proxy(proxy::Arguments),
 }
 
