@@ -1,6 +1,6 @@
 //! A relay with programs of other authors: nginx in front of it, tinyproxy before it, and curl as a visitor.
 
-use std::{fs, net::SocketAddr, path::Path, process::Stdio};
+use std::{fs, net::SocketAddr, process::Stdio};
 
 use futures::{StreamExt, future::try_join_all};
 use qcf_channel::{StatusCode, connect_tcp};
@@ -61,7 +61,7 @@ async fn start_site(listen_options: &str, location: Option<&str>) -> Site {
     );
     let directory = chain.parent().unwrap();
     fs::write(directory.join("nginx.conf"), text).unwrap();
-    let program = ["/usr/sbin/nginx"].into_iter().find(|path| Path::new(path).exists());
+    let program = ["/usr/sbin/nginx"].into_iter().find(|path| fs::metadata(path).is_ok());
     let mut command = Command::new(program.unwrap_or("nginx"));
     let _nginx =
         start_program(command.args(["-c", "nginx.conf", "-p"]).arg(directory), address).await;
