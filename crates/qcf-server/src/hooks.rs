@@ -82,6 +82,8 @@ pub enum MixingFault {
     InvalidShares,
     InvalidPlaintexts,
     InvalidCheckShares,
+    /// Its dealings give every other server invalid shares.
+    InvalidDealing,
 }
 
 /// The server as shipped.

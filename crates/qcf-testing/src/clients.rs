@@ -148,6 +148,8 @@ impl Cluster {
             .flatten()
             .map(|&server| self.all_members.members[server].clone())
             .collect();
+        // No simulated server uses its master share after a change.
+        roster.polynomial.resize(roster.get_quorum(), config.roster.polynomial[0]);
         let mut proposal = Proposal {
             network_id: *self.network.get_id(),
             epoch: config.epoch + 1,

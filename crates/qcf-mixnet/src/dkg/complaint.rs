@@ -25,6 +25,7 @@ pub enum Opening {
 /// One receiver's 11 valid shares from one dealing.
 #[derive(Clone)]
 pub struct DealtShares {
+    pub(super) dealer: u16,
     pub(super) scalars: SecretScalars,
 }
 
@@ -57,7 +58,9 @@ impl Dkg {
         require_context("receiver secret", key.point == secret.get_point())?;
         let agreed_point = Zeroizing::new(dealing.ephemeral_point * *secret.get_scalar());
         Ok(match self.decrypt_shares(dealing, receiver, &agreed_point)? {
-            Some(scalars) => Opening::Shares(Box::new(DealtShares { scalars })),
+            Some(scalars) => {
+                Opening::Shares(Box::new(DealtShares { dealer: dealing.get_dealer(), scalars }))
+            }
             None => Opening::Complaint(Complaint::create(dealing, receiver, secret, rng)),
         })
     }

@@ -10,9 +10,9 @@ use zeroize::Zeroizing;
 
 use super::Dkg;
 use crate::{
-    KEY_COUNT, MAX_SERVER_COUNT, MAX_THRESHOLD, PointBytes, ScalarBytes, SchnorrProof,
+    KEY_COUNT, KeyShares, MAX_SERVER_COUNT, MAX_THRESHOLD, PointBytes, ScalarBytes, SchnorrProof,
     codec::{implement_opaque_debug, read_vector},
-    error::{Result, require_count},
+    error::{MixnetError, Result, require_context, require_count, require_servers},
     group::{Point, Scalar, derive_scalar, draw_scalars, get_abscissa},
     keys::{Commitments, SecretScalars},
 };
@@ -59,8 +59,38 @@ impl Dkg {
         victims: &[u16],
         rng: &mut impl CryptoRng,
     ) -> Result<Dealing> {
-        self.context.require_server(dealer)?;
-        let coefficients = draw_scalars(usize::from(self.context.threshold) * KEY_COUNT, rng);
+        require_context("dealing", self.source.is_none())?;
+        self.create_dealing(dealer, &[], victims, rng)
+    }
+
+    /// Deals `shares`, which are of the source of this reshare. Each of `victims` gets an invalid share,
+    /// so it is empty except in tests of complaints.
+    pub fn deal_shares(
+        &self,
+        shares: &KeyShares,
+        victims: &[u16],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Dealing> {
+        let source = self
+            .source
+            .as_ref()
+            .ok_or(MixnetError::WrongContext { name: "key share" })?
+            .decode()?;
+        shares.verify(&source)?;
+        self.create_dealing(shares.get_server(), &*shares.decode(&source)?, victims, rng)
+    }
+
+    /// `constant_terms` is empty if they are random.
+    fn create_dealing(
+        &self,
+        dealer: u16,
+        constant_terms: &[Scalar],
+        victims: &[u16],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Dealing> {
+        require_servers([dealer], self.get_dealer_sizes().1)?;
+        let mut coefficients = draw_scalars(usize::from(self.context.threshold) * KEY_COUNT, rng);
+        coefficients[..constant_terms.len()].copy_from_slice(constant_terms);
         let by_degree = coefficients.as_chunks::<KEY_COUNT>().0;
         let ephemeral = Zeroizing::new(Scalar::random(rng));
         let mut encrypted_shares = Vec::new();
@@ -86,8 +116,12 @@ impl Dkg {
     /// The proofs do not authenticate [`Dealing::dealer`]; the caller checks that server's signature.
     pub fn verify_dealing(&self, dealing: &Dealing) -> Result<VerifiedDealing> {
         let Dealing { dealer, commitments, ephemeral_point, encrypted_shares, proofs } = dealing;
-        self.context.require_server(*dealer)?;
+        require_servers([*dealer], self.get_dealer_sizes().1)?;
         require_count("coefficient count", commitments.len(), self.context.threshold.into())?;
+        if let Some(source) = &self.source {
+            let verification_keys = source.decode()?.compute_verification_keys(*dealer)?;
+            require_context("dealt share", commitments[0] == verification_keys)?;
+        }
         let receiver_count = self.list_receivers().count();
         require_count("encrypted share count", encrypted_shares.len(), receiver_count)?;
         encrypted_shares.as_flattened().iter().try_for_each(|share| share.decode().map(drop))?;

@@ -1,10 +1,14 @@
 //! A Pedersen DKG of 11 polynomials. The ledger orders its messages and decides which dealings count.
+//!
+//! The same messages reshare a key: each dealer's constant terms are then its shares, and the dealings
+//! are interpolated, not summed (Desmedt and Jajodia, with the check of Wong, Wang and Wing).
 
 mod complaint;
 mod dealing;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use complaint::{Complaint, DealtShares, Opening, VerifiedComplaint};
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 pub use dealing::{Dealing, VerifiedDealing};
 use qcf_crypto::{Digest, hash::hash_labeled};
 use rand::CryptoRng;
@@ -14,7 +18,7 @@ use crate::{
     DecodedKeySet, KEY_COUNT, KeySet, KeyShares, PointBytes, SchnorrProof,
     codec::implement_opaque_debug,
     error::{MixnetError, Result, require_context, require_count, require_range, require_servers},
-    group::{Point, Scalar},
+    group::{Point, Scalar, compute_lagrange_coefficients, record_multiplications},
     keys::{Commitments, SecretScalars, require_sizes},
 };
 
@@ -44,6 +48,8 @@ pub struct ReceiverKey {
 pub struct Dkg {
     context: DkgContext,
     receivers: Vec<Option<ReceiverKey>>,
+    /// The key that it reshares. The dealers have their indexes in that.
+    source: Option<KeySet>,
     digest: Digest,
 }
 
@@ -100,9 +106,16 @@ impl Dkg {
         require_count("receiver entry count", receivers.len(), context.server_count.into())?;
         let points: Vec<_> = receivers.iter().map(|key| key.map(|key| key.point)).collect();
         let digest = hash_labeled("qcf-v1-mixing-dkg", &(context, points));
-        let dkg = Self { context, receivers, digest };
-        dkg.require_threshold("receiver count", dkg.list_receivers().count())?;
+        let dkg = Self { context, receivers, source: None, digest };
+        let counts = context.threshold.into()..=usize::from(context.server_count);
+        require_range("receiver count", dkg.list_receivers().count(), counts)?;
         Ok(dkg)
+    }
+
+    /// Makes this DKG a reshare of `source`, whose threshold and servers may differ from its own.
+    pub fn with_source(self, source: KeySet) -> Self {
+        let digest = hash_labeled("qcf-v1-mixing-reshare", &(self.digest, source.compute_digest()));
+        Self { source: Some(source), digest, ..self }
     }
 
     pub fn get_context(&self) -> &DkgContext {
@@ -114,20 +127,26 @@ impl Dkg {
         self.digest
     }
 
-    /// Sums the dealings of at least threshold many distinct dealers, so that one is honest.
+    /// Sums the dealings of at least threshold many distinct dealers, so that one is honest. A reshare
+    /// interpolates those of at least the source's threshold.
     pub fn aggregate_dealings<'a>(
         &self,
         dealings: impl IntoIterator<Item = &'a VerifiedDealing>,
     ) -> Result<KeySet> {
         let dealings: Vec<&VerifiedDealing> = dealings.into_iter().collect();
         let server_count = self.context.server_count;
-        require_servers(dealings.iter().map(|dealing| dealing.get_dealer()), server_count)?;
-        self.require_threshold("dealing count", dealings.len())?;
+        let weights = self.compute_weights(dealings.iter().map(|it| it.get_dealer()).collect())?;
+        dealings.iter().try_for_each(|dealing| self.require_own(dealing))?;
         let mut sums = vec![[Point::default(); KEY_COUNT]; self.context.threshold.into()];
-        for dealing in dealings {
-            self.require_own(dealing)?;
-            let points = dealing.commitments.0.as_flattened();
-            sums.as_flattened_mut().iter_mut().zip(points).for_each(|(sum, point)| *sum += point);
+        for (index, sum) in sums.as_flattened_mut().iter_mut().enumerate() {
+            let points = dealings.iter().map(|it| it.commitments.0.as_flattened()[index]);
+            *sum = match &weights {
+                Some(weights) => {
+                    record_multiplications(1, weights.len());
+                    Point::vartime_multiscalar_mul(weights, points)
+                }
+                None => points.sum(),
+            };
         }
         let key_set = KeySet { server_count, commitments: Commitments(sums).encode() };
         crate::EncryptionKey(key_set.commitments[0]).decode()?;
@@ -142,12 +161,29 @@ impl Dkg {
         dealt_shares: impl IntoIterator<Item = &'a DealtShares>,
     ) -> Result<KeyShares> {
         let mut sums = SecretScalars::default();
-        for shares in dealt_shares {
-            sums.iter_mut().zip(shares.scalars.iter()).for_each(|(sum, share)| *sum += share);
+        let dealt_shares = Vec::from_iter(dealt_shares);
+        let weights = self.compute_weights(dealt_shares.iter().map(|it| it.dealer).collect())?;
+        for (index, shares) in dealt_shares.iter().enumerate() {
+            let weight = weights.as_ref().map_or(Scalar::ONE, |weights| weights[index]);
+            sums.iter_mut().zip(shares.scalars.iter()).for_each(|(sum, it)| *sum += weight * it);
         }
         let key_shares = KeyShares::new(key_set, server, &sums);
         key_shares.verify(key_set)?;
         Ok(key_shares)
+    }
+
+    /// Checks `dealers`, and returns their Lagrange coefficients in a reshare.
+    fn compute_weights(&self, dealers: Vec<u16>) -> Result<Option<Vec<Scalar>>> {
+        let (threshold, server_count) = self.get_dealer_sizes();
+        require_servers(dealers.iter().copied(), server_count)?;
+        require_range("dealing count", dealers.len(), threshold..=server_count.into())?;
+        Ok(self.source.as_ref().map(|_| compute_lagrange_coefficients(&dealers)))
+    }
+
+    /// Returns the number of dealings that a key needs, and the number of servers that may deal.
+    fn get_dealer_sizes(&self) -> (usize, u16) {
+        let own_sizes = (self.context.threshold.into(), self.context.server_count);
+        self.source.as_ref().map_or(own_sizes, |it| (it.commitments.len(), it.server_count))
     }
 
     /// Returns the servers that have a key, in the order of a dealing's encrypted shares.
@@ -159,10 +195,6 @@ impl Dkg {
     fn find_receiver(&self, server: u16) -> Result<(usize, &ReceiverKey)> {
         let found = self.list_receivers().enumerate().find(|(_, entry)| entry.0 == server);
         found.map(|(index, (_, key))| (index, key)).ok_or(MixnetError::AbsentReceiver { server })
-    }
-
-    fn require_threshold(&self, name: &'static str, count: usize) -> Result<()> {
-        require_range(name, count, self.context.threshold.into()..=self.context.server_count.into())
     }
 
     fn require_own(&self, dealing: &VerifiedDealing) -> Result<()> {

@@ -277,3 +277,63 @@ fn secrets_print_only_their_type() {
         "(ReceiverSecret(..), KeyShares(..), ShuffleSecret(..), SealingSecret(..))"
     );
 }
+
+/// Returns a reshare of the key of `servers` to `threshold` of `server_count`, with its receivers' secrets.
+fn start_reshare(
+    servers: &mut Servers,
+    threshold: u16,
+    server_count: u16,
+) -> (Dkg, Vec<ReceiverSecret>) {
+    let context = DkgContext { number: 9, ..create_dkg_context(threshold, server_count) };
+    let (dkg, secrets) = start_dkg(context, &[], &mut servers.rng);
+    let (server_count, commitments) =
+        (servers.key_set.get_server_count(), servers.key_set.commitments.encode());
+    (dkg.with_source(KeySet { server_count, commitments }), secrets)
+}
+
+#[test]
+fn a_reshare_keeps_the_key_for_a_smaller_an_equal_and_a_larger_roster() {
+    for (threshold, server_count) in [(2, 4), (3, 7), (4, 10)] {
+        let mut servers = Servers::new(3, 7, 1);
+        let (dkg, secrets) = start_reshare(&mut servers, threshold, server_count);
+        let dealings = [6, 1, 4].map(|dealer| {
+            let dealing = dkg.deal_shares(&servers.key_shares[dealer], &[], &mut servers.rng);
+            dkg.verify_dealing(&dealing.unwrap()).unwrap()
+        });
+        assert!(dkg.aggregate_dealings(&dealings[..2]).is_err());
+        let key_set = dkg.aggregate_dealings(&dealings).unwrap().decode().unwrap();
+        assert_eq!(key_set.get_encryption_key().get_bytes(), servers.get_key().get_bytes());
+        assert_eq!(key_set.get_threshold(), threshold);
+        for (server, secret) in (0..).zip(&secrets) {
+            let dealt_shares = open_shares(&dkg, &dealings, server, secret);
+            let shares = dkg.aggregate_shares(&key_set, server, &dealt_shares).unwrap();
+            let old_shares = servers.key_shares[usize::from(server) % 7].decode(&servers.key_set);
+            assert_ne!(shares.decode(&key_set).unwrap(), old_shares.unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_reshare_refuses_other_constant_terms_and_takes_complaints() {
+    let mut servers = Servers::new(3, 7, 1);
+    let (dkg, secrets) = start_reshare(&mut servers, 2, 4);
+    let rng = &mut servers.rng;
+    let mut forged = dkg.deal_shares(&servers.key_shares[4], &[], rng).unwrap();
+    forged.ephemeral_point = PointBytes::encode(&Point::mul_base(&Scalar::ONE));
+    forged.commitments[0].fill(forged.ephemeral_point);
+    let Dealing { dealer, commitments, ephemeral_point, encrypted_shares, .. } = &forged;
+    let digest = dkg.hash_dealing(*dealer, commitments, ephemeral_point, encrypted_shares);
+    forged.proofs.fill(SchnorrProof::create(&digest, &Scalar::ONE, rng));
+    let expected = MixnetError::WrongContext { name: "dealt share" };
+    assert_eq!(dkg.verify_dealing(&forged).unwrap_err(), expected);
+    assert!(dkg.deal(0, rng).is_err());
+    assert!(dkg.deal_shares(&Servers::new(3, 7, 2).key_shares[4], &[], rng).is_err());
+
+    let dealing = dkg.deal_shares(&servers.key_shares[6], &[2], rng).unwrap();
+    let dealing = dkg.verify_dealing(&dealing).unwrap();
+    let Opening::Complaint(complaint) = dkg.open_dealing(&dealing, 2, &secrets[2], rng).unwrap()
+    else {
+        panic!("receiver 2 has valid shares")
+    };
+    assert_eq!(dkg.verify_complaint(&dealing, &complaint).unwrap().get_dealer(), 6);
+}

@@ -75,8 +75,10 @@ pub enum MixingError {
     WrongKeyStep { number: u64 },
     #[error("server {index} has already taken this step")]
     RepeatedServer { index: ServerIndex },
-    #[error("the roster cannot change while {batch_count} batches are unfinished")]
-    UnfinishedBatches { batch_count: usize },
+    #[error("the roster cannot change before {key_count} mixing keys are reshared to it")]
+    MissingReshares { key_count: usize },
+    #[error("a handover is pending already, and this change neither extends nor replaces it")]
+    HandoverPending,
     #[error("the servers mix, and the separate mixes cannot return")]
     MixesAfterServerMixing,
     #[error("the answer is for another envelope or key")]

@@ -21,7 +21,7 @@ use super::{
     MAX_BLOCK_TRANSACTIONS_SIZE, get_threshold,
 };
 use crate::{
-    Network, Record, ServerIndex, Signers, VerifyError, codec::read_list,
+    Change, Network, Record, Roster, ServerIndex, Signers, VerifyError, codec::read_list,
     constants::MAX_SERVER_COUNT, error::require,
 };
 
@@ -31,6 +31,8 @@ pub enum Transaction {
     Hop(Box<HopCertificate>),
     Slice(Box<SliceCertificate>),
     Statement(Box<SignedStatement>),
+    /// A valid change of the roster. It starts the reshares that a block needs to apply that change.
+    Handover(Box<Change>),
 }
 
 /// Names one hop of a batch. The index after the last hop stands for the batch's decryption.
@@ -102,6 +104,10 @@ pub enum Statement {
     },
     /// No peer has supplied the input of this hop.
     OutputLost(HopId),
+    /// The server has no valid shares from the DKG `share_number`.
+    SharesMissing {
+        share_number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -255,6 +261,15 @@ impl SignedStatement {
     pub fn verify_signature(&self, network: &Network) -> Result<(), VerifyError> {
         let message = self.statement.encode_message(network, self.server);
         network.verify_server_signature(self.server, &message, &self.signature)
+    }
+
+    /// `self.server` is an index of `roster`, which is not one of `network` yet.
+    pub fn verify_in_roster(&self, network: &Network, roster: &Roster) -> Result<(), VerifyError> {
+        let (index, server_count) = (self.server, roster.members.len());
+        let member = roster.members.get(usize::from(index));
+        let key = member.ok_or(VerifyError::UnknownServer { index, server_count })?.signing_key;
+        let message = self.statement.encode_message(network, index);
+        Ok(multisig::verify([&key.decode()?], &message, &self.signature)?)
     }
 }
 

@@ -7,7 +7,7 @@ use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
     AttestationProof, Change, Checkpoint, CompactTransition, Digest, FreshnessProof, Heads, LogId,
     MailboxQuery, Network, Nonce, NonceProof, Page, PageRequest, Rejection, ServerIndex,
-    archive::is_deleted, beacon::BeaconProof, change::readiness::ReadinessMap,
+    archive::is_deleted, beacon::BeaconProof, change::readiness::ReadinessMap, mixing::Transaction,
 };
 use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -176,6 +176,10 @@ impl ReplicaHandle {
                 && change.verify(&tip.network).is_ok();
             if !is_valid {
                 return Err(Rejection::Invalid);
+            }
+            if change.handover.is_some() && tip.ledger.get_mixing().is_some() {
+                // The replica refuses a request that adds nothing to the pending one.
+                self.submit_transaction(Arc::new(Transaction::Handover(change.clone())))?;
             }
             self.send_command(Command::ProposeChange(change))?;
         }

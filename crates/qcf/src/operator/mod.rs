@@ -105,20 +105,35 @@ async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
 pub async fn submit_change(
     core: &Core,
     mut change: Change,
-    observe: impl FnMut(&str) -> Result<()>,
+    mut observe: impl FnMut(&str) -> Result<()>,
 ) -> Result<Config> {
     ensure!(!change.is_legacy(), SubmitError::Refused(ChangeError::Legacy.to_string()));
-    let operation = core.start_operation();
-    let outcome = match find_outcome(core, &change) {
-        None => collect_readiness(core, &mut change, observe).await?,
-        outcome => outcome,
-    };
-    let config = match outcome {
-        Some(config) => config,
-        None => tokio::select! {
-            config = operation.submit_change(&change) => config.map_err(SubmitError::from)?,
-            config = wait_for_outcome(core, &change) => config?,
-        },
+    // The timeout of the last submission.
+    let mut last_error: Option<TimeoutError> = None;
+    let config = loop {
+        if let Some(config) = find_outcome(core, &change) {
+            break config;
+        }
+        let observe = |line: &str| match &last_error {
+            Some(error) => observe(&format!("The servers are resharing the mixing keys. {line}"))
+                .map_err(|_| SubmitError::Unconfirmed(error.clone()).into()),
+            None => observe(line),
+        };
+        if let Some(config) = collect_readiness(core, &mut change, observe).await? {
+            break config;
+        }
+        let operation = core.start_operation();
+        let result = tokio::select! {
+            result = operation.submit_change(&change) => result,
+            config = wait_for_outcome(core, &change) => break config?,
+        };
+        let has_reshares = change.handover.is_some()
+            && core.get_network().get_config().parameters.has_server_mixing;
+        match result {
+            // They can outlast the statements, so the next round collects new ones.
+            Err(error) if has_reshares => last_error = Some(error),
+            result => break result.map_err(SubmitError::from)?,
+        }
     };
     let has_roster =
         change.handover.as_ref().is_none_or(|handover| handover.roster == config.roster);

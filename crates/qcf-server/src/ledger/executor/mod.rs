@@ -380,10 +380,8 @@ impl<'a> Executor<'a> {
         if let Some(change) = &body.change {
             self.check_change(change)?;
             let config = change.apply(self.network, self.ledger.time_ms)?;
-            if let Some(mixing) = &mut self.ledger.control.mixing
-                && change.handover.is_some()
-            {
-                mixing.keys.leave_roster();
+            if let Some(mixing) = &mut self.ledger.control.mixing {
+                mixing.apply_change(change);
             }
             self.ledger.config_digest = next_config.insert(config).compute_digest();
             self.ledger.control.penalties = Penalties::default();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use qcf_protocol::{
-    Change, LogId, Record,
+    Change, ChangeError, LogId, Record,
     error::{Field, require, require_range},
     mixing::{
         EnvelopeSubmission, MANIFEST_PART_ENTRY_COUNT, MAX_BLOCK_TRANSACTION_COUNT,
@@ -42,6 +42,7 @@ impl Executor<'_> {
             Transaction::Statement(signed) => {
                 self.get_mixing_mut().add_statement(network, time_ms, signed)
             }
+            Transaction::Handover(change) => self.get_mixing_mut().add_handover(change),
         }
         self.transactions_size = size;
         self.payload_keys.push(key);
@@ -49,13 +50,17 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Checks that `change` leaves no batch without the servers that hold its key.
+    /// Checks that `change` keeps the layout of every stored period, and that its roster has shares of
+    /// every key in use.
     pub fn check_change(&self, change: &Change) -> Result<(), Invalid> {
-        let batch_count = self.ledger.get_mixing().map_or(0, |mixing| mixing.batches.len());
-        require(
-            change.handover.is_none() || batch_count == 0,
-            MixingError::UnfinishedBatches { batch_count },
-        )
+        // A change's own rules cover only the scheduled periods.
+        let is_changed = |&period: &u32| change.proposal.changes_layout(self.network, period);
+        if let Some(period) = self.ledger.list_periods().find(is_changed) {
+            return Err(ChangeError::PeriodStarted { period }.into());
+        }
+        let key_count = (self.ledger.get_mixing().zip(change.handover.as_ref()))
+            .map_or(0, |(mixing, handover)| mixing.keys.count_missing_reshares(&handover.roster));
+        require(key_count == 0, MixingError::MissingReshares { key_count })
     }
 
     pub(super) fn get_mixing_mut(&mut self) -> &mut MixingState {

@@ -1,37 +1,42 @@
-//! The mixing keys, and the distributed key generation (DKG) that replaces them about every hour.
+//! The mixing keys, and the choice of the next DKG: a new key, or a reshare of a key in use.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeSet, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
-use qcf_mixnet::{Complaint, Dealing, DkgContext, EncryptionKey, KeySet, MixnetError, ReceiverKey};
+use qcf_mixnet::{EncryptionKey, KeySet};
 use qcf_protocol::{
-    Digest, Network, ServerIndex, Signers,
-    mixing::{DkgStep, get_threshold},
+    Digest, Network, Roster, ServerIndex, Signers, change::readiness::READINESS_LIFETIME_MS,
 };
 
-use super::Hashed;
+use super::{
+    Dkg, Hashed,
+    dkg::{DkgState, ReshareSource, Sharing},
+};
 
 const KEY_LIFETIME_MS: u64 = 3600 * 1000;
 /// A DKG that has a quorum waits for the other servers for one slot, within these limits.
 const MIN_GRACE_MS: u64 = 5_000;
 const MAX_GRACE_MS: u64 = 60_000;
-/// A DKG without progress for this many such waits starts again, with fresh receiver keys. That happens
-/// if servers restart during it, or if liars take the places of late servers and then do nothing.
-const TIMEOUT_GRACE_COUNT: u64 = 3;
-/// That timeout doubles with each failure in a row, this often at most.
-const MAX_DOUBLING_COUNT: u8 = 3;
+/// A pending handover outlasts its change by this much, so that a late submission loses no reshare.
+const HANDOVER_RETENTION_MS: u64 = 2 * READINESS_LIFETIME_MS;
+/// A later change to the same roster is taken if it extends the deadline by this much.
+const MIN_HANDOVER_EXTENSION_MS: u64 = READINESS_LIFETIME_MS / 6;
+/// The grace periods between the starts of two repairs of one key. Any server can request a repair.
+const REPAIR_GRACE_COUNT: u64 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Keys {
     /// Those of the unfinished batches and the open slots, oldest first.
     active: Vec<MixingKey>,
     pub dkg: Option<Dkg>,
-    /// The number of the next DKG. A key has the number of its DKG.
+    /// The number of the next DKG. A key has the number of the DKG that created it.
     pub next_number: u64,
+    /// The DKGs in a row that have timed out.
+    failure_count: u8,
+    handover: Option<PendingHandover>,
+    /// Whether servers outside the roster may hold shares of the latest key.
+    is_rotation_due: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,30 +44,28 @@ pub struct MixingKey {
     pub number: u64,
     pub first_slot: u64,
     pub activation_ms: u64,
-    /// The servers that have synced their shares.
+    /// The number of the DKG that dealt the current shares, which names their files.
+    pub share_number: u64,
+    /// The servers that have synced their shares, and have not reported them missing.
     pub holders: Signers,
     pub public: Hashed<KeySet>,
     /// The constant terms of `public`.
     pub encryption_key: EncryptionKey,
+    /// A finished reshare that does not apply yet: to the next roster while a handover is pending, and
+    /// otherwise a repair.
+    next_sharing: Option<Sharing>,
+    /// Whether a server has reported that it has no shares.
+    is_repair_requested: bool,
+    /// The earliest start of the next repair.
+    repair_ms: u64,
 }
 
+/// A change of the roster that is valid, except that it waits for the reshares.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Dkg {
-    pub number: u64,
-    /// When it began, began to take dealings, or last changed its dealings.
-    progress_ms: u64,
-    doubling_count: u8,
-    /// Fixed once `is_dealing`.
-    pub receivers: BTreeMap<ServerIndex, ReceiverKey>,
-    pub is_dealing: bool,
-    /// f + 1 at most, so that one is honest.
-    pub dealings: BTreeMap<ServerIndex, Hashed<Dealing>>,
-    /// The dealers against which a complaint was valid.
-    excluded_dealers: Signers,
-    /// The digest of the key that each server has computed from `dealings`.
-    readiness: BTreeMap<ServerIndex, Digest>,
-    /// The key that f + 1 servers have computed, and so an honest one.
-    key: Option<Hashed<KeySet>>,
+struct PendingHandover {
+    roster: Hashed<Roster>,
+    /// Of the latest change that requested it.
+    deadline_ms: u64,
 }
 
 impl Keys {
@@ -74,13 +77,33 @@ impl Keys {
         self.active.last()
     }
 
-    /// Returns the numbers of the keys in use, and of the running DKG.
+    pub fn list_keys(&self) -> &[MixingKey] {
+        &self.active
+    }
+
+    /// Returns the numbers of the DKGs whose shares are in use or may come into use.
     pub fn list_numbers(&self) -> BTreeSet<u64> {
-        self.active
-            .iter()
-            .map(|key| key.number)
+        let next_sharings = self.active.iter().filter_map(|key| key.next_sharing.as_ref());
+        (self.active.iter().map(|key| key.share_number))
+            .chain(next_sharings.map(|sharing| sharing.number))
             .chain(self.dkg.as_ref().map(|dkg| dkg.number))
             .collect()
+    }
+
+    /// Returns the roster of the pending handover.
+    pub fn find_next_roster(&self) -> Option<&Hashed<Roster>> {
+        self.handover.as_ref().map(|handover| &handover.roster)
+    }
+
+    /// Returns the roster of the running DKG's receivers, unless that is the current one.
+    pub fn find_receiver_roster(&self) -> Option<&Hashed<Roster>> {
+        self.dkg.as_ref()?.source.as_ref().and(self.find_next_roster())
+    }
+
+    /// Returns the number of keys of which `roster` has no shares yet.
+    pub fn count_missing_reshares(&self, roster: &Roster) -> usize {
+        let is_pending = self.find_next_roster().is_some_and(|next| **next == *roster);
+        self.active.iter().filter(|key| !is_pending || key.next_sharing.is_none()).count()
     }
 
     pub(super) fn find_slot_key(&self, slot: u64) -> Option<&MixingKey> {
@@ -88,16 +111,77 @@ impl Keys {
     }
 
     pub(super) fn list_from_slot(&self, slot: u64) -> impl Iterator<Item = &MixingKey> {
-        self.active[self.count_keys_before(slot)..].iter()
+        let start = self.active.iter().rposition(|key| key.first_slot <= slot).unwrap_or(0);
+        self.active[start..].iter()
     }
 
-    pub(super) fn remove_unused(&mut self, first_unfinished_slot: u64) {
-        self.active.drain(..self.count_keys_before(first_unfinished_slot));
+    /// Returns whether a block at `time_ms` takes a request for a handover to `roster`, from a change
+    /// that is valid until `deadline_ms`.
+    pub(super) fn takes_handover(&self, roster: &Roster, deadline_ms: u64, time_ms: u64) -> bool {
+        self.handover.as_ref().is_none_or(|pending| match *pending.roster == *roster {
+            true => deadline_ms >= pending.deadline_ms.saturating_add(MIN_HANDOVER_EXTENSION_MS),
+            false => time_ms > pending.deadline_ms,
+        })
     }
 
-    /// Drops every key, because its shares belong to the roster that is being replaced.
-    pub(in crate::ledger) fn leave_roster(&mut self) {
-        *self = Self { next_number: self.next_number, ..Self::default() };
+    pub(super) fn request_handover(&mut self, roster: &Roster, deadline_ms: u64) {
+        if let Some(pending) = self.handover.as_mut().filter(|it| *it.roster == *roster) {
+            pending.deadline_ms = deadline_ms;
+            return;
+        }
+        self.cancel_reshares();
+        self.handover = Some(PendingHandover { roster: Hashed::new(roster.clone()), deadline_ms });
+    }
+
+    /// Gives every key the shares of the next roster.
+    pub(super) fn finish_handover(&mut self) {
+        self.active.iter_mut().for_each(MixingKey::apply_next_sharing);
+        (self.dkg, self.handover, self.failure_count) = (None, None, 0);
+        self.is_rotation_due = true;
+    }
+
+    /// Ends the pending handover, and every reshare that does not apply yet.
+    pub(super) fn cancel_reshares(&mut self) {
+        self.is_rotation_due |= self.handover.take().is_some();
+        self.dkg.take_if(|dkg| dkg.source.is_some());
+        self.active.iter_mut().for_each(|key| key.next_sharing = None);
+    }
+
+    /// Returns whether a block takes the report of `server` that it lacks the shares `share_number`.
+    pub fn takes_missing_shares(&self, server: ServerIndex, share_number: u64) -> bool {
+        let key = self.active.iter().find(|key| key.share_number == share_number);
+        key.is_some_and(|key| key.holders.contains(server) || !key.is_repair_requested)
+    }
+
+    pub(super) fn record_missing_shares(&mut self, server: ServerIndex, share_number: u64) {
+        for key in self.active.iter_mut().filter(|key| key.share_number == share_number) {
+            key.holders = key.holders.iter().filter(|holder| *holder != server).collect();
+            key.is_repair_requested = true;
+        }
+    }
+
+    /// Applies the finished repairs, except that of `decrypting_key_number`: the shares for a slice must
+    /// be of one sharing, on which every voter agrees.
+    pub(super) fn apply_repairs(&mut self, decrypting_key_number: Option<u64>) {
+        if self.handover.is_none() {
+            let keys =
+                self.active.iter_mut().filter(|key| Some(key.number) != decrypting_key_number);
+            keys.for_each(MixingKey::apply_next_sharing);
+        }
+    }
+
+    /// Removes the keys that apply to no slot from `current_slot` on, except `batch_key_numbers`.
+    pub(super) fn remove_unused(&mut self, current_slot: u64, batch_key_numbers: &BTreeSet<u64>) {
+        let end_slots = Vec::from_iter(self.active.iter().skip(1).map(|key| key.first_slot));
+        let mut end_slots = end_slots.into_iter();
+        self.active.retain(|key| {
+            end_slots.next().is_none_or(|end_slot| key.first_slot.max(current_slot) < end_slot)
+                || batch_key_numbers.contains(&key.number)
+        });
+        let source = self.dkg.as_ref().and_then(|dkg| dkg.source.as_ref());
+        if source.is_some_and(|source| self.find_key(source.key_number).is_none()) {
+            self.dkg = None;
+        }
     }
 
     pub(super) fn advance_time(
@@ -109,203 +193,129 @@ impl Keys {
         let config = network.get_config();
         let grace_ms =
             (u64::from(config.parameters.slot_s) * 1000).clamp(MIN_GRACE_MS, MAX_GRACE_MS);
-        if let Some(dkg) = &mut self.dkg {
-            let has_waited = time_ms >= dkg.progress_ms + grace_ms;
-            let is_enough = |count, max_count| {
-                count == max_count || (has_waited && count >= config.roster.get_quorum())
-            };
-            let holders = dkg.list_holders();
-            if !dkg.is_dealing && is_enough(dkg.receivers.len(), config.roster.members.len()) {
-                (dkg.is_dealing, dkg.progress_ms) = (true, time_ms);
-            } else if let Some(public) = dkg.key.clone()
-                && is_enough(holders.get_count(), dkg.receivers.len())
-            {
-                // Senders may have sealed envelopes for every open slot that has a key.
-                let first_slot =
-                    if self.active.is_empty() { open_slots.start } else { open_slots.end };
-                let (number, activation_ms) = (dkg.number, time_ms);
-                let encryption_key = EncryptionKey(public.commitments[0]);
-                self.active.push(MixingKey {
-                    number,
-                    first_slot,
-                    activation_ms,
-                    holders,
-                    public,
-                    encryption_key,
-                });
-                self.dkg = None;
-            } else if time_ms
-                >= dkg.progress_ms + ((TIMEOUT_GRACE_COUNT * grace_ms) << dkg.doubling_count)
-            {
-                let doubling_count = MAX_DOUBLING_COUNT.min(dkg.doubling_count + 1);
-                *dkg = Dkg { doubling_count, ..Dkg::new(self.next_number, time_ms) };
-                self.next_number += 1;
+        let deadline_ms = self.handover.as_ref().map_or(u64::MAX, |it| it.deadline_ms);
+        if time_ms > deadline_ms.saturating_add(HANDOVER_RETENTION_MS) {
+            self.cancel_reshares();
+        }
+        if let Some(mut dkg) = self.dkg.take() {
+            match dkg.advance_time(time_ms, grace_ms, self.failure_count) {
+                DkgState::Running => self.dkg = Some(dkg),
+                DkgState::TimedOut => self.failure_count = self.failure_count.saturating_add(1),
+                DkgState::Finished(sharing) => {
+                    self.failure_count = 0;
+                    match dkg.source {
+                        Some(source) => self.add_reshare(source.key_number, sharing),
+                        None => self.add_key(sharing, time_ms, open_slots),
+                    }
+                }
             }
         }
-        let latest = self.get_latest_key();
-        if self.dkg.is_none()
-            && latest.is_none_or(|key| time_ms >= key.activation_ms + KEY_LIFETIME_MS)
-        {
-            self.dkg = Some(Dkg::new(self.next_number, time_ms));
-            self.next_number += 1;
+        if self.dkg.is_none() {
+            self.dkg = self.create_next_dkg(&config.roster, time_ms, grace_ms);
+            self.next_number += u64::from(self.dkg.is_some());
         }
     }
 
     pub(super) fn compute_digest(&self) -> Digest {
-        let Self { active, dkg, next_number } = self;
-        let summarize_key = |key: &MixingKey| {
-            let MixingKey { number, first_slot, activation_ms, holders, public, encryption_key } =
-                key;
-            (*number, *first_slot, *activation_ms, *holders, public.get_digest(), *encryption_key)
-        };
-        let active: Vec<_> = active.iter().map(summarize_key).collect();
+        let Self { active, dkg, next_number, failure_count, handover, is_rotation_due } = self;
+        let active = Vec::from_iter(active.iter().map(MixingKey::compute_digest));
+        let dkg = dkg.as_ref().map(Dkg::compute_digest);
+        let handover = handover.as_ref().map(|it| (it.roster.get_digest(), it.deadline_ms));
         hash_labeled(
             "qcf-v3-mixing-keys",
-            &(active, dkg.as_ref().map(Dkg::compute_digest), next_number),
+            &(active, dkg, next_number, failure_count, handover, is_rotation_due),
         )
     }
 
-    /// Returns how many keys apply only to the slots before `slot`.
-    fn count_keys_before(&self, slot: u64) -> usize {
-        self.active.iter().rposition(|key| key.first_slot <= slot).unwrap_or(0)
+    /// A handover comes first, then a new key, and then a repair.
+    fn create_next_dkg(&mut self, roster: &Roster, time_ms: u64, grace_ms: u64) -> Option<Dkg> {
+        let create_dkg = |source, roster: &Roster| {
+            Some(Dkg::new(self.next_number, source, roster.members.len(), time_ms))
+        };
+        let Some(latest) = self.active.last() else { return create_dkg(None, roster) };
+        let is_expired = time_ms >= latest.activation_ms + KEY_LIFETIME_MS;
+        if let Some(handover) = &self.handover {
+            return match self.active.iter().find(|key| key.next_sharing.is_none()) {
+                Some(key) => create_dkg(Some(key.to_source()), &handover.roster),
+                None if is_expired => create_dkg(None, roster),
+                None => None,
+            };
+        }
+        if is_expired || self.is_rotation_due || latest.holders.get_count() < roster.get_quorum() {
+            return create_dkg(None, roster);
+        }
+        let keys = self.active.iter_mut().filter(|key| key.is_repair_due(time_ms));
+        let key = keys.min_by_key(|key| key.repair_ms)?;
+        (key.is_repair_requested, key.repair_ms) = (false, time_ms + REPAIR_GRACE_COUNT * grace_ms);
+        create_dkg(Some(key.to_source()), roster)
+    }
+
+    fn add_key(&mut self, sharing: Sharing, time_ms: u64, open_slots: &Range<u64>) {
+        let Sharing { number, holders, public } = sharing;
+        self.active.push(MixingKey {
+            number,
+            // Senders may have sealed envelopes for every open slot that has a key.
+            first_slot: if self.active.is_empty() { open_slots.start } else { open_slots.end },
+            activation_ms: time_ms,
+            share_number: number,
+            holders,
+            encryption_key: EncryptionKey(public.commitments[0]),
+            public,
+            next_sharing: None,
+            is_repair_requested: false,
+            repair_ms: 0,
+        });
+        self.is_rotation_due = false;
+    }
+
+    /// A repair is dropped unless it has more holders, so late servers never make a key weaker.
+    fn add_reshare(&mut self, key_number: u64, sharing: Sharing) {
+        let is_handover = self.handover.is_some();
+        if let Some(key) = self.active.iter_mut().find(|key| key.number == key_number)
+            && (is_handover || sharing.holders.get_count() > key.holders.get_count())
+        {
+            key.next_sharing = Some(sharing);
+        }
     }
 }
 
-impl Dkg {
-    fn new(number: u64, time_ms: u64) -> Self {
-        Self {
-            number,
-            progress_ms: time_ms,
-            doubling_count: 0,
-            receivers: BTreeMap::new(),
-            is_dealing: false,
-            dealings: BTreeMap::new(),
-            excluded_dealers: Signers::default(),
-            readiness: BTreeMap::new(),
-            key: None,
+impl MixingKey {
+    fn is_repair_due(&self, time_ms: u64) -> bool {
+        self.is_repair_requested
+            && time_ms >= self.repair_ms
+            && self.next_sharing.is_none()
+            && self.holders.get_count() >= self.public.commitments.len()
+    }
+
+    fn to_source(&self) -> ReshareSource {
+        let (key_number, share_number) = (self.number, self.share_number);
+        ReshareSource { key_number, share_number, public: self.public.clone() }
+    }
+
+    fn apply_next_sharing(&mut self) {
+        if let Some(Sharing { number, holders, public }) = self.next_sharing.take() {
+            (self.share_number, self.holders, self.public) = (number, holders, public);
+            self.is_repair_requested = false;
         }
-    }
-
-    pub fn takes_receiver(&self, server: ServerIndex) -> bool {
-        !self.is_dealing && !self.receivers.contains_key(&server)
-    }
-
-    pub fn takes_dealing(&self, dealer: ServerIndex, server_count: usize) -> bool {
-        self.is_dealing
-            && self.dealings.len() < get_threshold(server_count)
-            && !self.dealings.contains_key(&dealer)
-            && !self.excluded_dealers.contains(dealer)
-    }
-
-    pub fn takes_readiness(&self, server: ServerIndex, server_count: usize) -> bool {
-        self.dealings.len() == get_threshold(server_count)
-            && self.receivers.contains_key(&server)
-            && !self.readiness.contains_key(&server)
-    }
-
-    /// Fails unless `is_dealing`.
-    pub fn create_protocol(&self, network: &Network) -> Result<qcf_mixnet::Dkg, MixnetError> {
-        let context = create_dkg_context(network, self.number);
-        let receivers =
-            (0..context.server_count).map(|server| self.receivers.get(&server).copied());
-        qcf_mixnet::Dkg::new(context, receivers.collect())
-    }
-
-    /// Returns what a server's readiness refers to.
-    pub fn hash_dealings(&self) -> Digest {
-        let digests = self.dealings.iter().map(|(dealer, dealing)| (dealer, dealing.get_digest()));
-        hash_labeled("qcf-v3-dealings", &digests.collect::<Vec<_>>())
-    }
-
-    /// `step` of `server` has passed the checks of the rules.
-    pub(super) fn apply_step(
-        &mut self,
-        server: ServerIndex,
-        step: &DkgStep,
-        server_count: usize,
-        time_ms: u64,
-    ) {
-        match step {
-            DkgStep::Receiver(key) => _ = self.receivers.insert(server, *key),
-            DkgStep::Dealing(dealing) => {
-                self.dealings.insert(server, Hashed::new(Dealing::clone(dealing)));
-                self.progress_ms = time_ms;
-            }
-            DkgStep::Complaint(Complaint { dealer, .. }) => {
-                self.dealings.remove(dealer);
-                self.excluded_dealers.insert(*dealer);
-                self.readiness.clear();
-                (self.key, self.progress_ms) = (None, time_ms);
-            }
-            DkgStep::Ready { key, .. } => {
-                let key = Hashed::new(key.clone());
-                self.readiness.insert(server, key.get_digest());
-                let count = self.readiness.values().filter(|it| **it == key.get_digest()).count();
-                if count == get_threshold(server_count) {
-                    self.key.get_or_insert(key);
-                }
-            }
-        }
-    }
-
-    fn list_holders(&self) -> Signers {
-        let key_digest = self.key.as_ref().map(Hashed::get_digest);
-        let holders = self.readiness.iter().filter(|(_, digest)| Some(**digest) == key_digest);
-        holders.map(|(server, _)| *server).collect()
     }
 
     fn compute_digest(&self) -> Digest {
         let Self {
             number,
-            progress_ms,
-            doubling_count,
-            receivers,
-            is_dealing,
-            dealings: _,
-            excluded_dealers,
-            readiness,
-            key,
+            first_slot,
+            activation_ms,
+            share_number,
+            holders,
+            public,
+            encryption_key,
+            next_sharing,
+            is_repair_requested,
+            repair_ms,
         } = self;
-        let digests = (self.hash_dealings(), key.as_ref().map(Hashed::get_digest));
-        let fields = (
-            number,
-            progress_ms,
-            doubling_count,
-            receivers,
-            is_dealing,
-            excluded_dealers,
-            readiness,
-            digests,
-        );
-        hash_labeled("qcf-v3-dkg", &fields)
-    }
-}
-
-pub fn create_dkg_context(network: &Network, number: u64) -> DkgContext {
-    let server_count = network.get_config().roster.members.len();
-    DkgContext {
-        network_id: *network.get_id(),
-        number,
-        threshold: get_threshold(server_count) as u16,
-        server_count: server_count as u16,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use qcf_mixnet::{KEY_COUNT, PointBytes};
-
-    use super::*;
-
-    #[test]
-    fn a_key_that_f_servers_claim_first_does_not_count() {
-        let mut dkg = Dkg::new(0, 0);
-        for server in 0..27 {
-            let commitments = vec![[PointBytes([u8::from(server < 13); 32]); KEY_COUNT]];
-            let key = KeySet { server_count: 40, commitments };
-            let step = DkgStep::Ready { dealings_digest: dkg.hash_dealings(), key };
-            dkg.apply_step(server, &step, 40, 0);
-        }
-        assert_eq!(dkg.list_holders(), Signers::from_iter(13..27));
+        let sharing = (share_number, holders, public.get_digest());
+        let next = next_sharing.as_ref().map(|it| (it.number, it.holders, it.public.get_digest()));
+        let repair = (is_repair_requested, repair_ms);
+        let fields = (number, first_slot, activation_ms, encryption_key, sharing, next, repair);
+        hash_labeled("qcf-v3-mixing-key", &fields)
     }
 }

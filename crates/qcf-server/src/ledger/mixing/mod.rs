@@ -4,6 +4,7 @@
 //! servers that attested it.
 
 mod batch;
+mod dkg;
 mod hashed;
 mod keys;
 mod proofs;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
-    Digest, Network,
+    Change, Digest, Network,
     mixing::{
         BEACON_INTERVAL_MS, BatchId, KeyAnnouncement, MixingView, WORK_LIFETIME_MS, WorkBeacon,
     },
@@ -23,8 +24,9 @@ use qcf_protocol::{
 
 pub use self::{
     batch::{Batch, HopOutput},
+    dkg::Dkg,
     hashed::Hashed,
-    keys::{Dkg, Keys, MixingKey, create_dkg_context},
+    keys::{Keys, MixingKey},
     proofs::ProofContext,
 };
 
@@ -73,8 +75,22 @@ impl MixingState {
             .get_expiry_cutoff_ms(time_ms)
             .min(self.find_first_expiry_ms().unwrap_or(u64::MAX));
         self.late_append.take_if(|late| late.end_ms < cutoff_ms);
+        let batch_key_numbers = self.batches.values().map(|batch| batch.key_number).collect();
+        self.keys.remove_unused(self.current_slot, &batch_key_numbers);
         self.keys.advance_time(network, time_ms, &open_slots);
-        self.keys.remove_unused(self.get_first_unfinished_batch().slot);
+        let decrypting = self.find_decryptable_batch(network, time_ms);
+        self.keys.apply_repairs(decrypting.map(|id| self.batches[&id].key_number));
+    }
+
+    /// Applies the last block of an epoch, which holds `change`.
+    pub(super) fn apply_change(&mut self, change: &Change) {
+        if change.handover.is_some() {
+            self.keys.finish_handover();
+            // Indexes and thresholds change, and the servers that hold an output may leave.
+            self.batches.values_mut().for_each(Batch::restart);
+        } else if self.keys.find_next_roster().is_some() {
+            self.keys.cancel_reshares();
+        }
     }
 
     /// Returns the earliest expiry of a record that follows an unexpired one in its log although it had

@@ -1,12 +1,12 @@
 //! The costly checks of a transaction, which run on worker threads.
 
-use qcf_mixnet::{Dealing, KeySet};
+use qcf_mixnet::{Dealing, DkgContext, KeySet};
 use qcf_protocol::{
-    Network, VerifyError,
+    Network, Roster, VerifyError,
     mixing::{DkgStep, SignedStatement, SlotKey, Statement, Transaction, WorkBeacon},
 };
 
-use super::{Hashed, create_dkg_context};
+use super::Hashed;
 
 /// The part of the state that the proofs of one transaction depend on.
 #[derive(Clone, Debug)]
@@ -18,8 +18,20 @@ pub enum ProofContext {
         slot_keys: Vec<SlotKey>,
     },
     Slice(Hashed<KeySet>),
+    Dkg {
+        step: StepContext,
+        /// The roster of the signer, unless that is the current one.
+        next_roster: Option<Hashed<Roster>>,
+    },
+}
+
+/// What one step of a DKG is verified against.
+#[derive(Clone, Debug)]
+pub enum StepContext {
+    Receiver(DkgContext),
     Dealing(qcf_mixnet::Dkg),
     Complaint(qcf_mixnet::Dkg, Hashed<Dealing>),
+    Ready,
 }
 
 impl ProofContext {
@@ -31,28 +43,35 @@ impl ProofContext {
             }
             (Transaction::Hop(certificate), Self::Roster) => certificate.verify(network),
             (Transaction::Slice(certificate), Self::Slice(key)) => certificate.verify(network, key),
-            (Transaction::Statement(signed), _) => self.verify_statement(network, signed),
+            (Transaction::Statement(signed), Self::Roster) => signed.verify_signature(network),
+            (Transaction::Statement(signed), Self::Dkg { step, next_roster }) => {
+                match next_roster {
+                    Some(roster) => signed.verify_in_roster(network, roster)?,
+                    None => signed.verify_signature(network)?,
+                }
+                step.verify(signed)
+            }
+            (Transaction::Handover(change), Self::Roster) => change.verify(network),
             _ => unreachable!("the context is of another transaction"),
         }
     }
+}
 
-    fn verify_statement(
-        &self,
-        network: &Network,
-        signed: &SignedStatement,
-    ) -> Result<(), VerifyError> {
-        signed.verify_signature(network)?;
-        let Statement::Dkg { number, step } = &signed.statement else { return Ok(()) };
+impl StepContext {
+    fn verify(&self, signed: &SignedStatement) -> Result<(), VerifyError> {
+        let Statement::Dkg { step, .. } = &signed.statement else {
+            unreachable!("the context is of another statement")
+        };
         match (step, self) {
-            (DkgStep::Receiver(key), Self::Roster) => {
-                key.verify(&create_dkg_context(network, *number), signed.server)?
+            (DkgStep::Receiver(key), Self::Receiver(context)) => {
+                key.verify(context, signed.server)?
             }
             (DkgStep::Dealing(dealing), Self::Dealing(dkg)) => _ = dkg.verify_dealing(dealing)?,
             (DkgStep::Complaint(complaint), Self::Complaint(dkg, dealing)) => {
                 dkg.verify_complaint(&dkg.verify_dealing(dealing)?, complaint)?;
             }
             // A key counts only once f + 1 servers have computed it.
-            (DkgStep::Ready { .. }, Self::Roster) => {}
+            (DkgStep::Ready { .. }, Self::Ready) => {}
             _ => unreachable!("the context is of another step"),
         }
         Ok(())

@@ -1,16 +1,17 @@
 //! Which transactions a state takes, and how they change it. `proofs.rs` has the costly checks.
 
 use qcf_protocol::{
-    Network, ServerIndex, VerifyError,
+    Change, ChangeError, Network, Roster, ServerIndex, VerifyError,
     error::{Field, require, require_distinct, require_equal, require_range},
     mixing::{
         BatchId, DkgStep, EnvelopeSubmission, HopCertificate, HopId, MAX_SUBMISSION_ENVELOPE_COUNT,
         MixingError, MixingSlot, SignedStatement, SliceResult, SlotKey, Statement, Transaction,
-        get_threshold,
     },
 };
 
-use super::{Batch, LateAppend, MixingState, ProofContext, batch::HopOutput};
+use super::{
+    Batch, Hashed, LateAppend, MixingState, ProofContext, batch::HopOutput, proofs::StepContext,
+};
 
 /// Twice the slots of 1 s that are open at once.
 const MAX_BATCH_COUNT: usize = 256;
@@ -36,16 +37,25 @@ impl MixingState {
             }
             Transaction::Statement(signed) => {
                 let SignedStatement { server, statement, .. } = &**signed;
-                let server_count = network.get_config().roster.members.len();
+                let next_roster = self.find_signer_roster(statement);
+                let roster = next_roster.map_or(&network.get_config().roster, |it| &**it);
+                let server_count = roster.members.len();
                 let unknown = VerifyError::UnknownServer { index: *server, server_count };
                 require(usize::from(*server) < server_count, unknown)?;
                 match statement {
                     Statement::Dkg { number, step } => {
-                        self.check_dkg_step(network, *server, *number, step)
+                        let step = self.check_dkg_step(network, *server, *number, step)?;
+                        Ok(ProofContext::Dkg { step, next_roster: next_roster.cloned() })
                     }
                     Statement::OutputLost(hop) => self.check_loss_report(*server, hop),
+                    &Statement::SharesMissing { share_number: number } => {
+                        let is_new = self.keys.takes_missing_shares(*server, number);
+                        require(is_new, MixingError::WrongKeyStep { number })?;
+                        Ok(ProofContext::Roster)
+                    }
                 }
             }
+            Transaction::Handover(change) => self.check_handover(network, time_ms, change),
         }
     }
 
@@ -91,6 +101,7 @@ impl MixingState {
         if batch.appended_slices.len() == batch.count_slices() as usize {
             self.batches.remove(&id);
             self.last_finished_batch = Some(id);
+            self.keys.apply_repairs(None);
         }
         let expiry_ms = u64::from(slot.expiry_s) * 1000;
         if expiry_ms < time_ms {
@@ -111,7 +122,10 @@ impl MixingState {
         match &signed.statement {
             Statement::Dkg { step, .. } => {
                 let dkg = self.keys.dkg.as_mut().expect("the DKG is running");
-                dkg.apply_step(signed.server, step, roster.members.len(), time_ms);
+                dkg.apply_step(signed.server, step, time_ms);
+            }
+            Statement::SharesMissing { share_number } => {
+                self.keys.record_missing_shares(signed.server, *share_number)
             }
             Statement::OutputLost(hop) => {
                 let batch = self.get_batch_mut(hop.batch);
@@ -122,6 +136,36 @@ impl MixingState {
                 }
             }
         }
+    }
+
+    pub(in crate::ledger) fn add_handover(&mut self, change: &Change) {
+        let handover = change.handover.as_ref().expect("the rules have found the handover");
+        self.keys.request_handover(&handover.roster, change.get_deadline_ms());
+    }
+
+    /// Returns the roster of the server that signs `statement`, unless that is the current one.
+    fn find_signer_roster(&self, statement: &Statement) -> Option<&Hashed<Roster>> {
+        match statement {
+            Statement::Dkg { step: DkgStep::Dealing(_), .. } => None,
+            Statement::Dkg { .. } => self.keys.find_receiver_roster(),
+            _ => None,
+        }
+    }
+
+    fn check_handover(
+        &self,
+        network: &Network,
+        time_ms: u64,
+        change: &Change,
+    ) -> Result<ProofContext, VerifyError> {
+        require(!change.is_legacy(), ChangeError::Legacy)?;
+        let handover = change.handover.as_ref();
+        let roster = &handover.ok_or(ChangeError::HandoverMismatch { has_handover: false })?.roster;
+        let is_new = self.keys.takes_handover(roster, change.get_deadline_ms(), time_ms);
+        require(is_new, MixingError::HandoverPending)?;
+        change.proposal.check_epoch(network)?;
+        change.check_time(network, time_ms)?;
+        Ok(ProofContext::Roster)
     }
 
     fn check_envelopes(
@@ -212,37 +256,30 @@ impl MixingState {
         server: ServerIndex,
         number: u64,
         step: &DkgStep,
-    ) -> Result<ProofContext, VerifyError> {
-        let (wrong_step, server_count) =
-            (MixingError::WrongKeyStep { number }, network.get_config().roster.members.len());
+    ) -> Result<StepContext, VerifyError> {
+        let wrong_step = MixingError::WrongKeyStep { number };
         let dkg = self.keys.dkg.as_ref().filter(|dkg| dkg.number == number).ok_or(wrong_step)?;
         Ok(match step {
             DkgStep::Receiver(_) => {
                 require(dkg.takes_receiver(server), wrong_step)?;
-                ProofContext::Roster
+                StepContext::Receiver(dkg.create_context(network))
             }
             DkgStep::Dealing(dealing) => {
-                require(dkg.takes_dealing(server, server_count), wrong_step)?;
+                require(dkg.takes_dealing(server), wrong_step)?;
                 require_equal(Field::SignerIndex, server, dealing.dealer)?;
-                ProofContext::Dealing(dkg.create_protocol(network)?)
+                StepContext::Dealing(dkg.create_protocol(network)?)
             }
             DkgStep::Complaint(complaint) => {
                 let dealing = dkg.dealings.get(&complaint.dealer).ok_or(wrong_step)?;
                 require_equal(Field::SignerIndex, server, complaint.receiver)?;
-                ProofContext::Complaint(dkg.create_protocol(network)?, dealing.clone())
+                StepContext::Complaint(dkg.create_protocol(network)?, dealing.clone())
             }
             DkgStep::Ready { dealings_digest, key } => {
-                require(
-                    dkg.takes_readiness(server, server_count)
-                        && *dealings_digest == dkg.hash_dealings(),
-                    wrong_step,
-                )?;
-                require_equal(
-                    Field::CommitmentCount,
-                    key.commitments.len(),
-                    get_threshold(server_count),
-                )?;
-                ProofContext::Roster
+                let is_next =
+                    dkg.takes_readiness(server) && *dealings_digest == dkg.hash_dealings();
+                require(is_next, wrong_step)?;
+                require_equal(Field::CommitmentCount, key.commitments.len(), dkg.get_threshold())?;
+                StepContext::Ready
             }
         })
     }

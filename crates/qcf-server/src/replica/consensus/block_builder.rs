@@ -154,7 +154,7 @@ impl BlockBuilder {
                     .is_ok();
             is_added.then(|| group.clone())
         });
-        // A new envelope would keep the roster from changing.
+        // A request for another handover would make the change invalid.
         let ends_roster = body.change.as_ref().is_some_and(|change| change.handover.is_some());
         for kind in TransactionKind::ALL.into_iter().filter(|_| !ends_roster) {
             let transactions =

@@ -166,6 +166,10 @@ impl<E: Runtime> Replica<E> {
 fn save_removal(keys: &dyn KeySource, network: &Network) -> anyhow::Result<()> {
     let save_result = keys.save_transitions(network);
     keys.erase_retired_keys(&network.get_config().roster)?;
+    // A member of a pending roster keeps what was reshared to it.
+    if keys.refresh_handover(network.get_config(), 0)?.is_none() {
+        keys.erase_mixing_shares(&|_| true)?;
+    }
     save_result
 }
 

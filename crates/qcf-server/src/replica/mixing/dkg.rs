@@ -1,11 +1,12 @@
-//! This server's part in each DKG, and the erasure of the shares of keys that are no longer used.
+//! This server's part in each DKG, as a member of the current roster, of a pending one, or of both.
 //!
 //! The receiver's secret stays in memory, so no disk ever opens a dealing. A server that restarts during
-//! a DKG has no shares of that key.
+//! a DKG has no shares from it, until a repair.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use qcf_consensus::Runtime;
+use qcf_ceremony::RosterKeys;
+use qcf_consensus::{Channel, PeerSender, Runtime};
 use qcf_mixnet::{KeySet, KeyShares, Opening, ReceiverSecret};
 use qcf_protocol::{
     Digest, ServerIndex,
@@ -13,20 +14,33 @@ use qcf_protocol::{
 };
 use rand::rngs::StdRng;
 
-use super::{Environment, environment::RESUBMISSION_INTERVAL, workers::Priority};
+use super::{
+    Environment,
+    environment::RESUBMISSION_INTERVAL,
+    share_files::{ShareFiles, load_valid_shares},
+    workers::Priority,
+};
 use crate::{
-    ledger::mixing::{Dkg, Keys, create_dkg_context},
-    replica::Tip,
+    hooks::MixingFault,
+    ledger::mixing::{Dkg, Keys},
+    replica::{
+        Tip,
+        peers::messages::{PendingMessage, encode_message},
+    },
 };
 
 /// The prices on the meter, for each server of the roster.
 const DEALING_COST: Duration = Duration::from_micros(200);
 const OPENING_COST: Duration = Duration::from_micros(1500);
 
+/// A server's index and keys in one roster.
+type Membership = (ServerIndex, Arc<RosterKeys>);
+
 /// What this server has contributed to one DKG.
 struct Participation {
     number: u64,
-    secret: Arc<ReceiverSecret>,
+    /// `None` if this server is not in the receivers' roster.
+    receiver: Option<(Membership, Arc<ReceiverSecret>)>,
     has_dealt: bool,
     /// The digest of the dealings that it has opened.
     opened_dealings: Option<Digest>,
@@ -41,29 +55,29 @@ enum Opened {
 
 /// Returns once the replica has stopped.
 pub async fn run_dkgs<E: Runtime>(environment: Arc<Environment<E>>) -> anyhow::Result<()> {
-    let (mut tips, mut participation, mut kept_numbers) =
-        (environment.replica.tip.clone(), None, None);
+    let (mut tips, mut participation, mut share_files) =
+        (environment.replica.tip.clone(), None, ShareFiles::default());
     while tips.changed().await.is_ok() {
         let Some(tip) = environment.replica.get_tip() else { continue };
         let Some(keys) = tip.ledger.get_mixing().map(|mixing| &mixing.keys) else { continue };
-        let numbers = (keys.list_numbers(), keys.next_number);
-        if kept_numbers.as_ref() != Some(&numbers)
-            && erase_unused_shares(&environment, keys).await?
-        {
-            kept_numbers = Some(numbers);
-        }
+        share_files.erase_unused(&environment, keys).await?;
+        share_files.report_missing(&environment, &tip, keys).await?;
         let dkg = keys.dkg.as_ref();
         participation
             .take_if(|own: &mut Participation| dkg.is_none_or(|dkg| dkg.number != own.number));
-        if let Some((dkg, (own_index, _))) = dkg.zip(tip.membership.as_ref())
-            && environment.is_current(&tip)
-        {
+        // A member of a pending roster serves no client, so it cannot know that its tip is current.
+        let is_guest = tip.membership.is_none()
+            && keys.find_receiver_roster().is_some()
+            && tip.network.get_config().compute_digest() == tip.ledger.config_digest;
+        if let Some(dkg) = dkg.filter(|_| is_guest || environment.is_current(&tip)) {
             let own = match &mut participation {
                 Some(own) => own,
-                None => participation
-                    .insert(Participation::start(&environment, &tip, dkg, *own_index).await?),
+                None => {
+                    participation.insert(Participation::start(&environment, &tip, keys, dkg).await?)
+                }
             };
-            own.take_steps(&environment, &tip, dkg, *own_index).await?;
+            own.create_dealing(&environment, &tip, dkg).await?;
+            own.receive_shares(&environment, &tip, dkg).await?;
             own.submit_transactions(&environment, &tip).await?;
         }
     }
@@ -74,67 +88,91 @@ impl Participation {
     async fn start<E: Runtime>(
         environment: &Environment<E>,
         tip: &Tip,
+        keys: &Keys,
         dkg: &Dkg,
-        own_index: ServerIndex,
     ) -> anyhow::Result<Self> {
-        let context = create_dkg_context(&tip.network, dkg.number);
+        let mut own = Self {
+            number: dkg.number,
+            receiver: None,
+            has_dealt: false,
+            opened_dealings: None,
+            transactions: Vec::new(),
+        };
+        let Some(membership) = load_receiver_membership(environment, tip, keys).await? else {
+            return Ok(own);
+        };
+        let (context, own_index) = (dkg.create_context(&tip.network), membership.0);
         let generate = move |rng: &mut _| {
             let secret = ReceiverSecret::generate(rng);
             (secret.create_key(&context, own_index, rng), Arc::new(secret))
         };
         let (key, secret) =
             environment.compute(Priority::KeyGeneration, DEALING_COST, generate).await?;
-        let mut own = Self {
-            number: dkg.number,
-            secret,
-            has_dealt: false,
-            opened_dealings: None,
-            transactions: Vec::new(),
-        };
-        own.add_step(tip, DkgStep::Receiver(key));
-        Ok(own)
+        own.add_step(tip, &membership, DkgStep::Receiver(key));
+        Ok(Self { receiver: Some((membership, secret)), ..own })
     }
 
-    async fn take_steps<E: Runtime>(
+    async fn create_dealing<E: Runtime>(
         &mut self,
         environment: &Environment<E>,
         tip: &Tip,
         dkg: &Dkg,
-        own_index: ServerIndex,
     ) -> anyhow::Result<()> {
-        let server_count = tip.network.get_config().roster.members.len();
-        if !self.has_dealt && dkg.takes_dealing(own_index, server_count) {
-            let (protocol, cost) =
-                (dkg.create_protocol(&tip.network)?, DEALING_COST * server_count as u32);
-            let dealing = environment
-                .compute(Priority::KeyGeneration, cost, move |rng| protocol.deal(own_index, rng))
-                .await??;
-            self.has_dealt = true;
-            self.add_step(tip, DkgStep::Dealing(Box::new(dealing)));
-        }
-        let dealings_digest = dkg.hash_dealings();
-        let has_secret =
-            dkg.receivers.get(&own_index).is_some_and(|key| key.point == self.secret.get_point());
-        if !has_secret
-            || !dkg.takes_readiness(own_index, server_count)
+        let is_dealer = |(index, _): &&Membership| !self.has_dealt && dkg.takes_dealing(*index);
+        let Some(membership) = tip.membership.as_ref().filter(is_dealer) else { return Ok(()) };
+        self.has_dealt = true;
+        let shares = match &dkg.source {
+            Some(source) => {
+                match load_valid_shares(environment, source.share_number, source.public.decode()?)
+                    .await?
+                {
+                    None => return Ok(()),
+                    shares => shares,
+                }
+            }
+            None => None,
+        };
+        let (protocol, own_index) = (dkg.create_protocol(&tip.network)?, membership.0);
+        let is_faulty = environment.hooks.has_mixing_fault(MixingFault::InvalidDealing);
+        let victims = dkg.receivers.keys().filter(|&&server| is_faulty && server != own_index);
+        let victims = Vec::from_iter(victims.copied());
+        let deal = move |rng: &mut _| match shares {
+            Some(shares) => protocol.deal_shares(&shares, &victims, rng),
+            None => protocol.deal_with_invalid_shares(own_index, &victims, rng),
+        };
+        let cost = DEALING_COST * dkg.receivers.len() as u32;
+        let dealing = environment.compute(Priority::KeyGeneration, cost, deal).await??;
+        self.add_step(tip, membership, DkgStep::Dealing(Box::new(dealing)));
+        Ok(())
+    }
+
+    async fn receive_shares<E: Runtime>(
+        &mut self,
+        environment: &Environment<E>,
+        tip: &Tip,
+        dkg: &Dkg,
+    ) -> anyhow::Result<()> {
+        let Some((membership, secret)) = self.receiver.clone() else { return Ok(()) };
+        let (own_index, dealings_digest) = (membership.0, dkg.hash_dealings());
+        if !dkg.takes_readiness(own_index)
             || self.opened_dealings == Some(dealings_digest)
+            || dkg.receivers[&own_index].point != secret.get_point()
         {
             return Ok(());
         }
-        let (protocol, state, secret) =
-            (dkg.create_protocol(&tip.network)?, dkg.clone(), self.secret.clone());
+        let (protocol, state) = (dkg.create_protocol(&tip.network)?, dkg.clone());
         let open = move |rng: &mut _| open_dealings(&protocol, &state, own_index, &secret, rng);
-        match environment
-            .compute(Priority::KeyGeneration, OPENING_COST * server_count as u32, open)
-            .await??
-        {
+        // A reshare also evaluates each dealer's verification keys, and interpolates.
+        let cost =
+            OPENING_COST * dkg.receivers.len() as u32 * (1 + u32::from(dkg.source.is_some()));
+        match environment.compute(Priority::KeyGeneration, cost, open).await?? {
             Opened::Complaints(complaints) => {
                 tracing::warn!(
                     number = self.number,
                     count = complaints.len(),
                     "dealers sent invalid shares"
                 );
-                complaints.into_iter().for_each(|complaint| self.add_step(tip, complaint));
+                complaints.into_iter().for_each(|step| self.add_step(tip, &membership, step));
             }
             Opened::Key(key, shares) => {
                 let (keys, number) = (environment.keys.clone(), self.number);
@@ -146,15 +184,14 @@ impl Participation {
                     environment.sleep(RESUBMISSION_INTERVAL).await;
                     return Ok(());
                 }
-                self.add_step(tip, DkgStep::Ready { dealings_digest, key });
+                self.add_step(tip, &membership, DkgStep::Ready { dealings_digest, key });
             }
         }
         self.opened_dealings = Some(dealings_digest);
         Ok(())
     }
 
-    fn add_step(&mut self, tip: &Tip, step: DkgStep) {
-        let (own_index, keys) = tip.membership.as_ref().expect("a participant is a member");
+    fn add_step(&mut self, tip: &Tip, (own_index, keys): &Membership, step: DkgStep) {
         let statement = Statement::Dkg { number: self.number, step };
         self.transactions
             .push((Arc::new(statement.sign(&tip.network, *own_index, &keys.signing_key)), None));
@@ -176,11 +213,49 @@ impl Participation {
                     .is_ok()
             {
                 *submission_ms = Some(now_ms);
-                environment.submit_transaction(transaction.clone()).await?;
+                match tip.membership {
+                    Some(_) => environment.submit_transaction(transaction.clone()).await?,
+                    None => send_to_members(environment, tip, transaction.clone()),
+                }
             }
         }
         Ok(())
     }
+}
+
+/// Returns this server's index and keys in the roster of the running DKG's receivers.
+async fn load_receiver_membership<E: Runtime>(
+    environment: &Environment<E>,
+    tip: &Tip,
+    keys: &Keys,
+) -> anyhow::Result<Option<Membership>> {
+    let Some(roster) = keys.find_receiver_roster().cloned() else {
+        return Ok(tip.membership.clone());
+    };
+    let source = environment.keys.clone();
+    let load = move || {
+        let keys = source.load_roster_keys(&roster).inspect_err(|error| {
+            tracing::error!("cannot read the keys of the pending roster: {error:#}")
+        });
+        Ok(keys.ok().flatten().and_then(|keys| {
+            let public_key = keys.signing_key.get_public_key();
+            let index = roster.members.iter().position(|it| it.signing_key == public_key)?;
+            Some((index as ServerIndex, Arc::new(keys)))
+        }))
+    };
+    environment.run_blocking(load).await
+}
+
+/// Gossips `transaction` for a server that proposes no block. The continuing members admit it.
+fn send_to_members<E: Runtime>(
+    environment: &Environment<E>,
+    tip: &Tip,
+    transaction: Arc<Transaction>,
+) {
+    let members = tip.network.get_config().roster.members.iter();
+    let recipients = Vec::from_iter(members.map(|member| member.descriptor.identity_key));
+    let message = PendingMessage { transactions: vec![transaction], ..PendingMessage::default() };
+    environment.peers.send(Channel::Pending, &recipients, encode_message(&message));
 }
 
 /// Fails only if a block has taken an invalid dealing.
@@ -213,20 +288,4 @@ fn open_dealings(
         shares.iter().map(|dealt| &**dealt),
     )?;
     Ok(Opened::Key(key, Box::new(shares)))
-}
-
-/// Returns whether it succeeded. An old tip, as after a restart, erases no later key.
-async fn erase_unused_shares<E: Runtime>(
-    environment: &Environment<E>,
-    keys: &Keys,
-) -> anyhow::Result<bool> {
-    let (source, next_number): (_, u64) = (environment.keys.clone(), keys.next_number);
-    let numbers: BTreeSet<u64> = keys.list_numbers();
-    let erase = move || {
-        Ok(source.erase_mixing_shares(&|number| number < next_number && !numbers.contains(&number)))
-    };
-    let Err(error) = environment.run_blocking(erase).await? else { return Ok(true) };
-    tracing::error!("cannot erase the shares of an old mixing key: {error:#}");
-    environment.sleep(RESUBMISSION_INTERVAL).await;
-    Ok(false)
 }

@@ -12,6 +12,7 @@ mod evidence;
 mod hop;
 mod jobs;
 mod schedule;
+mod share_files;
 mod slice;
 mod status;
 mod step;

@@ -23,6 +23,7 @@ use super::{
         ClaimedValue, Evidence, SignedClaim, SliceClaim, hash_check_share, hash_share_list,
     },
     jobs::{BlobReference, JobOutput},
+    share_files::load_valid_shares,
     step::Step,
 };
 use crate::hooks::MixingFault;
@@ -247,20 +248,9 @@ impl<E: Runtime> Step<E> {
         if let Some(shares) = self.key_shares.get() {
             return Ok(Some(shares.clone()));
         }
-        let (keys, number, key_set) =
-            (self.environment.keys.clone(), self.batch.key_number, self.key_set.clone());
-        let load = move || {
-            let shares = keys.load_mixing_shares(number).inspect_err(|error| {
-                tracing::error!(number, "cannot read the shares of a mixing key: {error:#}")
-            });
-            // They may be of dealings that a complaint has replaced since.
-            Ok(shares.ok().flatten().filter(|shares| shares.verify(&key_set).is_ok()).map(Arc::new))
-        };
-        Ok(self
-            .environment
-            .run_blocking(load)
-            .await?
-            .inspect(|shares| _ = self.key_shares.set(shares.clone())))
+        let shares =
+            load_valid_shares(&self.environment, self.share_number, self.key_set.clone()).await?;
+        Ok(shares.inspect(|shares| _ = self.key_shares.set(shares.clone())))
     }
 
     fn create_slice_context(&self, index: u32) -> SliceContext {

@@ -45,6 +45,7 @@ pub struct Step<E: Runtime> {
     pub context: BatchContext,
     pub key_set: DecodedKeySet,
     pub key_holders: Signers,
+    pub share_number: u64,
     pub threshold: usize,
     /// That of the first turns.
     pub timeout_ms: u64,
@@ -93,6 +94,7 @@ impl<E: Runtime> Step<E> {
             context: id.create_context(&tip.network, batch.key_number),
             key_set: key.public.decode().ok()?,
             key_holders: key.holders,
+            share_number: key.share_number,
             threshold: get_threshold(server_count),
             timeout_ms,
             orders,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use qcf_consensus::{Engine, Inbound, PeerKey, PeerSender, Runtime};
 use qcf_crypto::meter::{self, Meter};
-use qcf_protocol::{Block, ServerIndex, attestation::Statement};
+use qcf_protocol::{Block, ServerIndex, attestation::Statement, mixing::Transaction};
 
 use super::{
     Peers, PendingQuery, Requester,
@@ -230,7 +230,12 @@ impl<E: Runtime> Replica<E> {
     }
 
     fn receive_gossip(&mut self, peer: PeerKey, bytes: &[u8]) -> Result<(), Violation> {
-        let message = decode_pending(bytes)?;
+        let mut message = decode_pending(bytes)?;
+        // A member of a pending roster gossips only its steps in a reshare.
+        if self.epoch.find_index(&peer).is_none() {
+            (message.submissions, message.groups) = Default::default();
+            message.transactions.retain(|it| matches!(**it, Transaction::Statement(_)));
+        }
         if let Some((index, root)) = self.epoch.find_index(&peer).zip(message.nonce_root) {
             self.pending.nonces.insert_peer_root(index, root, self.time.now_ms);
         }

@@ -57,7 +57,7 @@ pub enum QueueKind {
 /// Transactions of very different sizes and rates, which must not delay each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TransactionKind {
-    /// A hop or a server's statement.
+    /// A hop, a server's statement or a request for a handover.
     Step,
     Slice,
     Envelopes,
@@ -85,7 +85,9 @@ impl TransactionKind {
 
     pub fn from_transaction(transaction: &Transaction) -> Self {
         match transaction {
-            Transaction::Hop(_) | Transaction::Statement(_) => Self::Step,
+            Transaction::Hop(_) | Transaction::Statement(_) | Transaction::Handover(_) => {
+                Self::Step
+            }
             Transaction::Slice(_) => Self::Slice,
             Transaction::Envelopes(_) => Self::Envelopes,
         }

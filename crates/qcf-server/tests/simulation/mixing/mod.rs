@@ -4,11 +4,14 @@ mod byzantine;
 mod evidence;
 mod faults;
 mod invalid_transactions;
+mod roster;
 mod stalls;
 mod submissions;
 
 use qcf_protocol::mixing::TableKind;
 use qcf_testing::cluster::{Cluster, Setup};
+
+use self::roster::list_share_numbers;
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -94,12 +97,12 @@ fn a_new_key_applies_after_the_open_slots_and_old_shares_and_envelopes_are_delet
         let send = cluster.create_send(&terms, &slots);
         cluster.sends.push(send);
         cluster.wait_for_acceptances(3000).await;
-        assert_eq!(list_share_numbers(cluster), [0, 1]);
+        assert_eq!(list_share_numbers(cluster, 0), [0, 1].into());
 
         step_clocks(cluster, HOUR_MS + 130_000);
         cluster.wait_for_deliveries(30_000).await;
         cluster.run_for(1000).await;
-        assert_eq!(list_share_numbers(cluster), [1]);
+        assert_eq!(list_share_numbers(cluster, 0), [1].into());
         assert_eq!(count_envelope_files(cluster), 2);
         step_clocks(cluster, 4 * HOUR_MS);
         cluster
@@ -114,39 +117,9 @@ fn a_new_key_applies_after_the_open_slots_and_old_shares_and_envelopes_are_delet
     });
 }
 
-#[test]
-fn the_roster_changes_after_its_batches_and_then_has_a_new_key() {
-    Setup::for_mixing(4).run(async |cluster| {
-        cluster.start_server(4).await;
-        let terms = cluster.get_send_terms().await;
-        let slot = terms.get_open_slots(&cluster.network).start + 15;
-        let send = cluster.create_send(&terms, &[slot]);
-        cluster.sends.push(send);
-        cluster.wait_for_acceptances(3000).await;
-        cluster.propose_change(Some(vec![4, 1, 2, 3]));
-        cluster.run_for(12_000).await;
-        assert_eq!(cluster.network.get_config().epoch, 0);
-        cluster
-            .wait_until("the change applies", 30_000, |cluster| {
-                cluster.network.get_config().epoch == 1
-            })
-            .await;
-        cluster.crash_server(0).await;
-        cluster.start_sends(3).await;
-        cluster.wait_for_acceptances(5000).await;
-        cluster.crash_server(1).await;
-        cluster.wait_for_deliveries(30_000).await;
-        assert_eq!(Vec::from_iter(cluster.get_mixing_state().keys.list_numbers()), [1]);
-    });
-}
-
 /// Sets the wall clock of every server to `offset_ms` ahead of simulated time.
 fn step_clocks(cluster: &Cluster, offset_ms: i64) {
     (0..cluster.servers.len()).for_each(|server| cluster.set_clock_offset(server, offset_ms));
-}
-
-fn list_share_numbers(cluster: &Cluster) -> Vec<u64> {
-    cluster.servers[0].disk.keys.lock().mixing_shares.keys().copied().collect()
 }
 
 fn count_output_bytes(cluster: &Cluster) -> u64 {

@@ -93,7 +93,7 @@ impl FaultyDealer {
             own.dealing = protocol.deal_with_invalid_shares(dealer, victims, &mut cluster.rng).ok();
         }
         let dealing = own.dealing.clone()?;
-        if !dkg.is_dealing || dkg.takes_dealing(index, server_count) {
+        if !dkg.is_dealing || dkg.takes_dealing(index) {
             return Some((
                 dkg.number,
                 DkgStep::Dealing(Box::new(Dealing { dealer: index, ..dealing })),

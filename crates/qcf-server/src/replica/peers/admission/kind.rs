@@ -171,6 +171,13 @@ impl MessageKind {
 
     /// Returns whether a server outside the roster may send it.
     pub fn is_open_to_guests(self) -> bool {
-        matches!(self, Self::Readiness | Self::Query(_) | Self::Response(_) | Self::Refusal)
+        matches!(
+            self,
+            Self::PendingRecords
+                | Self::Readiness
+                | Self::Query(_)
+                | Self::Response(_)
+                | Self::Refusal
+        )
     }
 }

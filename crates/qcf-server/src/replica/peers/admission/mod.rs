@@ -133,7 +133,8 @@ pub struct Admission {
 
 #[derive(Clone, Copy, Default)]
 struct Account {
-    /// `None` for a guest, which may only send queries, responses and readiness statements.
+    /// `None` for a guest, which may only send queries, responses, readiness statements and steps of
+    /// a reshare.
     index: Option<ServerIndex>,
     /// A guest that an earlier roster had, and no pending one has. It needs only the status, which
     /// proves its removal.
@@ -348,7 +349,8 @@ impl Admission {
             return None;
         }
         if account.is_replaced
-            && matches!(kind, MessageKind::Query(query) if query != QueryKind::Status)
+            && (kind == MessageKind::PendingRecords
+                || matches!(kind, MessageKind::Query(query) if query != QueryKind::Status))
         {
             return None;
         }

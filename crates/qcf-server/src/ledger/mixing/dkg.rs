@@ -1,0 +1,244 @@
+//! One distributed key generation (DKG), which creates a key or reshares one.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::hash::hash_labeled;
+use qcf_mixnet::{Complaint, Dealing, DkgContext, KeySet, MixnetError, ReceiverKey};
+use qcf_protocol::{
+    Digest, Network, ServerIndex, Signers,
+    mixing::{DkgStep, get_threshold},
+    roster::get_quorum,
+};
+
+use super::Hashed;
+
+/// A DKG without progress for this many grace periods has failed. That happens if servers restart during
+/// it, or if faulty servers become receivers while honest ones are late, and then do nothing.
+const TIMEOUT_GRACE_COUNT: u64 = 3;
+/// That timeout doubles with each failure in a row, this often at most.
+const MAX_DOUBLING_COUNT: u8 = 3;
+
+/// Dealers have their indexes in the current roster. Receivers have theirs in the next roster while a
+/// handover is pending and `source` is set, and otherwise in the current one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dkg {
+    pub number: u64,
+    /// `None` if it creates a new key.
+    pub source: Option<ReshareSource>,
+    /// Of the receivers' roster.
+    server_count: u16,
+    /// When it began, began to take dealings, or last changed its dealings.
+    progress_ms: u64,
+    /// Fixed once `is_dealing`.
+    pub receivers: BTreeMap<ServerIndex, ReceiverKey>,
+    pub is_dealing: bool,
+    /// At most f + 1 of the current roster: one is honest, and their shares determine a reshared key.
+    pub dealings: BTreeMap<ServerIndex, Hashed<Dealing>>,
+    /// The dealers against which a complaint was valid.
+    excluded_dealers: Signers,
+    /// The digest of the key that each server has computed from `dealings`.
+    readiness: BTreeMap<ServerIndex, Digest>,
+    /// The key that f + 1 servers have computed, and so an honest one.
+    key: Option<Hashed<KeySet>>,
+}
+
+/// The key whose shares the dealers deal.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReshareSource {
+    pub key_number: u64,
+    pub share_number: u64,
+    pub public: Hashed<KeySet>,
+}
+
+/// The result of a DKG.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Sharing {
+    pub number: u64,
+    pub holders: Signers,
+    pub public: Hashed<KeySet>,
+}
+
+pub(super) enum DkgState {
+    Running,
+    Finished(Sharing),
+    TimedOut,
+}
+
+impl Dkg {
+    pub(super) fn new(
+        number: u64,
+        source: Option<ReshareSource>,
+        server_count: usize,
+        time_ms: u64,
+    ) -> Self {
+        Self {
+            number,
+            source,
+            server_count: server_count as u16,
+            progress_ms: time_ms,
+            receivers: BTreeMap::new(),
+            is_dealing: false,
+            dealings: BTreeMap::new(),
+            excluded_dealers: Signers::default(),
+            readiness: BTreeMap::new(),
+            key: None,
+        }
+    }
+
+    pub fn takes_receiver(&self, server: ServerIndex) -> bool {
+        !self.is_dealing && !self.receivers.contains_key(&server)
+    }
+
+    pub fn takes_dealing(&self, dealer: ServerIndex) -> bool {
+        self.is_dealing
+            && self.dealings.len() < self.count_required_dealings()
+            && !self.dealings.contains_key(&dealer)
+            && !self.excluded_dealers.contains(dealer)
+    }
+
+    pub fn takes_readiness(&self, server: ServerIndex) -> bool {
+        self.dealings.len() == self.count_required_dealings()
+            && self.receivers.contains_key(&server)
+            && !self.readiness.contains_key(&server)
+    }
+
+    /// Returns the number of the resulting shares that decrypt.
+    pub fn get_threshold(&self) -> usize {
+        get_threshold(self.server_count.into())
+    }
+
+    pub fn create_context(&self, network: &Network) -> DkgContext {
+        DkgContext {
+            network_id: *network.get_id(),
+            number: self.number,
+            threshold: self.get_threshold() as u16,
+            server_count: self.server_count,
+        }
+    }
+
+    /// Fails unless `is_dealing`.
+    pub fn create_protocol(&self, network: &Network) -> Result<qcf_mixnet::Dkg, MixnetError> {
+        let receivers = (0..self.server_count).map(|server| self.receivers.get(&server).copied());
+        let protocol = qcf_mixnet::Dkg::new(self.create_context(network), receivers.collect())?;
+        Ok(match &self.source {
+            Some(source) => protocol.with_source(KeySet::clone(&source.public)),
+            None => protocol,
+        })
+    }
+
+    /// Returns what a server's readiness refers to.
+    pub fn hash_dealings(&self) -> Digest {
+        let digests = self.dealings.iter().map(|(dealer, dealing)| (dealer, dealing.get_digest()));
+        hash_labeled("qcf-v3-dealings", &digests.collect::<Vec<_>>())
+    }
+
+    /// `failure_count` DKGs in a row have timed out before this one.
+    pub(super) fn advance_time(
+        &mut self,
+        time_ms: u64,
+        grace_ms: u64,
+        failure_count: u8,
+    ) -> DkgState {
+        let (server_count, holders) = (usize::from(self.server_count), self.list_holders());
+        let has_waited = time_ms >= self.progress_ms + grace_ms;
+        let is_enough = |count, max_count| {
+            count == max_count || (has_waited && count >= get_quorum(server_count))
+        };
+        let timeout_ms = (TIMEOUT_GRACE_COUNT * grace_ms) << failure_count.min(MAX_DOUBLING_COUNT);
+        if !self.is_dealing && is_enough(self.receivers.len(), server_count) {
+            (self.is_dealing, self.progress_ms) = (true, time_ms);
+        } else if let Some(public) = self.key.clone()
+            && is_enough(holders.get_count(), self.receivers.len())
+        {
+            return DkgState::Finished(Sharing { number: self.number, holders, public });
+        } else if time_ms >= self.progress_ms + timeout_ms {
+            return DkgState::TimedOut;
+        }
+        DkgState::Running
+    }
+
+    /// `step` of `server` has passed the checks of the rules.
+    pub(super) fn apply_step(&mut self, server: ServerIndex, step: &DkgStep, time_ms: u64) {
+        match step {
+            DkgStep::Receiver(key) => _ = self.receivers.insert(server, *key),
+            DkgStep::Dealing(dealing) => {
+                self.dealings.insert(server, Hashed::new(Dealing::clone(dealing)));
+                self.progress_ms = time_ms;
+            }
+            DkgStep::Complaint(Complaint { dealer, .. }) => {
+                self.dealings.remove(dealer);
+                self.excluded_dealers.insert(*dealer);
+                self.readiness.clear();
+                (self.key, self.progress_ms) = (None, time_ms);
+            }
+            DkgStep::Ready { key, .. } => {
+                let key = Hashed::new(key.clone());
+                self.readiness.insert(server, key.get_digest());
+                let count = self.readiness.values().filter(|it| **it == key.get_digest()).count();
+                if count == self.get_threshold() {
+                    self.key.get_or_insert(key);
+                }
+            }
+        }
+    }
+
+    pub(super) fn compute_digest(&self) -> Digest {
+        let Self {
+            number,
+            source,
+            server_count,
+            progress_ms,
+            receivers,
+            is_dealing,
+            dealings: _,
+            excluded_dealers,
+            readiness,
+            key,
+        } = self;
+        let source =
+            source.as_ref().map(|it| (it.key_number, it.share_number, it.public.get_digest()));
+        let digests = (self.hash_dealings(), key.as_ref().map(Hashed::get_digest));
+        let fields = (
+            number,
+            source,
+            server_count,
+            progress_ms,
+            receivers,
+            is_dealing,
+            excluded_dealers,
+            readiness,
+            digests,
+        );
+        hash_labeled("qcf-v3-dkg", &fields)
+    }
+
+    fn count_required_dealings(&self) -> usize {
+        self.source.as_ref().map_or(self.get_threshold(), |it| it.public.commitments.len())
+    }
+
+    fn list_holders(&self) -> Signers {
+        let key_digest = self.key.as_ref().map(Hashed::get_digest);
+        let holders = self.readiness.iter().filter(|(_, digest)| Some(**digest) == key_digest);
+        holders.map(|(server, _)| *server).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_mixnet::{KEY_COUNT, PointBytes};
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_f_servers_claim_first_does_not_count() {
+        let mut dkg = Dkg::new(0, None, 40, 0);
+        for server in 0..27 {
+            let commitments = vec![[PointBytes([u8::from(server < 13); 32]); KEY_COUNT]];
+            let key = KeySet { server_count: 40, commitments };
+            let step = DkgStep::Ready { dealings_digest: dkg.hash_dealings(), key };
+            dkg.apply_step(server, &step, 0);
+        }
+        assert_eq!(dkg.list_holders(), Signers::from_iter(13..27));
+    }
+}
