@@ -75,6 +75,7 @@ def main() -> None:
         "mail": [MULTIPART_MAIL],
         "message": messages,
         "network_file": read_files("vectors/*.toml", "fixtures/*/network.toml"),
+        "note": [bytes.fromhex(case["field"]) for case in load_cases("notes")],
         "oblivious": [bytes(97), bytes(4000)],
         "peer_message": peer_messages,
         "receipt_file": read_files("vectors/receipt.bin"),

@@ -1,11 +1,14 @@
 //! Errors, by whose fault they are.
 
 use qcf_protocol::{
-    AddressError, Digest, constants::MAX_NOTE_SIZE, registration::NoteTooLong,
+    AddressError, Digest, note::ExcessText, registration::NoteTooLong,
     thread::MAX_FOLLOW_UP_NOTE_SIZE,
 };
 
-use crate::{CodenameError, core::TimeoutError, profile::ProfileError, register::RegisterError};
+use crate::{
+    CodenameError, NoteSize, core::TimeoutError, profile::ProfileError, register::RegisterError,
+    send::format_characters,
+};
 
 /// Why a call of [`Client`](crate::Client) failed. A refused or unknown send and a stale fetch are
 /// results, not errors.
@@ -31,9 +34,13 @@ pub enum Error {
 #[non_exhaustive]
 pub enum InputError {
     #[error(
-        "the note is too long: it has {size} bytes, and the limit is {MAX_NOTE_SIZE} bytes of UTF-8"
+        "the note is too long: it has {}, so cut about {excess_count}",
+        format_characters(*character_count)
     )]
-    NoteTooLong { size: usize },
+    NoteTooLong { character_count: usize, excess_count: usize },
+    /// See [`SendOptions::with_several_records`](crate::SendOptions::with_several_records).
+    #[error("the user has not confirmed a note of several records: it has {0}")]
+    SeveralRecordsUnconfirmed(NoteSize),
     #[error("the note needs several records, which only a network whose servers mix accepts")]
     SeveralRecordsUnsupported,
     #[error(transparent)]
@@ -70,12 +77,24 @@ pub enum InputError {
     AmbiguousId,
     #[error("the profile is not waiting for a reply to a request with this id")]
     NotPolled,
-    #[error("only a request or a reply can be answered, not a notice")]
+    #[error(
+        "only a request or a reply can be answered, not a notice or a request without its last part"
+    )]
     NotARequest,
+    /// Only from [`RecordBuilder`](crate::RecordBuilder), which compresses no further than [`Note::new`](crate::Note::new).
     #[error("the note has {size} bytes, and a follow-up holds {MAX_FOLLOW_UP_NOTE_SIZE} at most")]
     FollowUpTooLong { size: usize },
     #[error("the profile no longer has the request that this reply answers; send a new request")]
     RequestDeleted,
     #[error("the request is over 30 days old, and its sender no longer looks for replies")]
     ReplyTooLate,
+}
+
+impl InputError {
+    pub(crate) fn from_excess(text: &str, excess: ExcessText) -> Self {
+        Self::NoteTooLong {
+            character_count: text.chars().count(),
+            excess_count: excess.character_count,
+        }
+    }
 }

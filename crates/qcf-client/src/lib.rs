@@ -54,12 +54,12 @@ pub use self::{
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,
-        Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, WatchEvent,
+        Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, PartPosition, WatchEvent,
     },
     send::{
         AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftConflict,
-        DraftStatus, EncodedEnvelope, Note, OutboxEntry, PendingReceipt, PrivacyWarning, Recipient,
-        RecordBuilder, SearchResult, SendOptions, SendProgress, SendReport, SendStatus,
+        DraftStatus, EncodedEnvelope, Note, NoteSize, OutboxEntry, PendingReceipt, PrivacyWarning,
+        Recipient, RecordBuilder, SearchResult, SendOptions, SendProgress, SendReport, SendStatus,
         UnfinishedSends,
     },
 };

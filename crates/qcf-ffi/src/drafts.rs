@@ -30,6 +30,22 @@ pub enum Recipient {
     SenderOf { request_id: String },
 }
 
+/// The size of a draft's note, in characters: Unicode scalar values.
+#[derive(uniffi::Record)]
+pub struct NoteSize {
+    pub character_count: u64,
+    /// Absent if the note is too long to be sent.
+    pub record_count: Option<u32>,
+    /// About how many characters to cut, so that a note of several records fits in one, or one that is too
+    /// long can be sent. Zero for a note of one record.
+    pub excess_count: u64,
+    /// The same in English, for a counter.
+    pub description: String,
+    /// Present for several records: what they cost the user, in English. Have her confirm it before
+    /// `send_draft` with `allows_several_records`.
+    pub warning: Option<String>,
+}
+
 /// What a deletion did.
 #[derive(uniffi::Record)]
 pub struct Deletion {
@@ -79,6 +95,19 @@ impl Client {
             Ok(conflict.map_or(Some(draft.id), |it| it.copy_id).map(|id| id.to_string()))
         })
         .await
+    }
+
+    /// Returns the size of the note of `draft`, which need not be saved or have a valid recipient. Uses no
+    /// network.
+    pub async fn measure_draft(&self, draft: Draft) -> Result<NoteSize> {
+        let size = self.run_offline(move |it| Ok(it.measure_draft(&draft.try_into()?)?)).await?;
+        Ok(NoteSize {
+            character_count: size.character_count as u64,
+            record_count: size.record_count.map(|count| count as u32),
+            excess_count: size.excess_count as u64,
+            description: size.to_string(),
+            warning: size.describe_cost(),
+        })
     }
 
     /// Returns the draft that sends the note of a refused or unresolvable outbox entry again. Every caller

@@ -3,15 +3,16 @@
 use std::{future::pending, sync::Arc};
 
 use qcf_client::{
-    BackupStatus, Digest, Network, Note, Profile, Recipient, SendOptions, SendStatus,
+    BackupStatus, Digest, Error, InputError, Network, Profile, Recipient, SendOptions, SendStatus,
     explanation::{describe_entry, describe_outcome, describe_search_result},
 };
+use tokio::task::block_in_place;
 
 use crate::{
     client::Client,
     convert::{convert_key, format_address, parse_address, parse_id},
     drafts::Draft,
-    error::{QcfError, Result},
+    error::Result,
     receipt::Receipt,
 };
 
@@ -57,6 +58,9 @@ pub struct SendReport {
     /// further step by the app. Absent before that, and on a network with separate mixes.
     #[uniffi(default = None)]
     pub acceptance_signers: Option<Vec<u16>>,
+    /// The records that the note takes.
+    #[uniffi(default = 1)]
+    pub record_count: u32,
 }
 
 /// The steps of a send, in order.
@@ -114,40 +118,43 @@ pub struct UnresolvedEntry {
 
 #[uniffi::export]
 impl Client {
-    /// Sends an anonymous request with a note of at most 256 bytes of UTF-8. Needs no registration.
+    /// Sends an anonymous request with a note that fits in one record. Needs no registration.
     /// It waits for the receipt, about 6 minutes on a real network; `send_draft` shows progress.
     pub async fn send(&self, address: String, note: String) -> Result<SendReport> {
         self.run_send(parse_request(&address, note, false)?, SendOptions::default()).await
     }
 
-    /// Sends a request that proves the profile's address. That address and the note share about 95
-    /// bytes. It is signed, so the recipient can prove to anyone who wrote it: tell the user first.
+    /// Sends a request that proves the profile's address. The proof leaves room for about 100 characters of
+    /// English. It is signed, so the recipient can prove to anyone who wrote it: tell the user first.
     pub async fn send_named(&self, address: String, note: String) -> Result<SendReport> {
         self.run_send(parse_request(&address, note, true)?, SendOptions::default()).await
     }
 
     /// Answers a fetched request. This tells its sender that the address is registered, so call it
-    /// only at the user's command. With the id of a reply, it sends a follow-up of at most 240 bytes.
+    /// only at the user's command. With the id of a reply, it sends a follow-up.
     pub async fn reply(&self, request_id: String, note: String) -> Result<SendReport> {
         let recipient = Recipient::SenderOf { request_id: parse_id(&request_id)? };
-        let draft = qcf_client::Draft::new(recipient, parse_note(note)?.as_str());
+        let draft = qcf_client::Draft::new(recipient, note);
         self.run_send(draft, SendOptions::default()).await
     }
 
     /// Sends a draft, which need not have been saved. Without `waits_for_receipt`, it returns
-    /// `Unknown` once the network has accepted the record.
-    #[uniffi::method(default(waits_for_receipt = true, listener = None))]
+    /// `Unknown` once the network has accepted the record. A note of several records needs
+    /// `allows_several_records`: see `measure_draft`. A note that fails for its size is kept as a draft.
+    #[uniffi::method(default(waits_for_receipt = true, listener = None, allows_several_records = false))]
     pub async fn send_draft(
         &self,
         draft: Draft,
         waits_for_receipt: bool,
         listener: Option<Arc<dyn SendListener>>,
+        allows_several_records: bool,
     ) -> Result<SendReport> {
         let draft = draft.try_into()?;
         let options = SendOptions::default().with_progress(move |progress| {
             listener.iter().for_each(|it| it.on_progress(progress.into(), progress.to_string()));
         });
         let options = if waits_for_receipt { options } else { options.without_waiting() };
+        let options = if allows_several_records { options.with_several_records() } else { options };
         self.run_send(draft, options).await
     }
 
@@ -208,10 +215,18 @@ impl Client {
     async fn run_send(&self, draft: qcf_client::Draft, options: SendOptions) -> Result<SendReport> {
         let report = self.run(|client| async move {
             // A cancellation waits for this step, so it must not wait for the profile's lock.
-            Ok(match tokio::task::block_in_place(|| client.try_claim_draft(&draft, &options))? {
-                Some(claimed) => client.send_claimed_draft(claimed, &options, pending()).await?,
-                None => client.send_with_options(&draft, &options, pending()).await?,
-            })
+            let result = match block_in_place(|| client.try_claim_draft(&draft, &options)) {
+                Ok(Some(claimed)) => client.send_claimed_draft(claimed, &options, pending()).await,
+                Ok(None) => client.send_with_options(&draft, &options, pending()).await,
+                Err(error) => Err(error),
+            };
+            if let Err(Error::Input(
+                InputError::NoteTooLong { .. } | InputError::SeveralRecordsUnconfirmed(_),
+            )) = result
+            {
+                block_in_place(|| keep_draft(client.get_profile(), &draft))?;
+            }
+            Ok(result?)
         });
         Ok(SendReport::new(report.await?, &self.get_network()))
     }
@@ -237,6 +252,7 @@ impl SendReport {
             session_key: report.session_key.map(convert_key),
             is_accepted: report.is_accepted,
             acceptance_signers: report.acceptance_signers,
+            record_count: report.record_count as u32,
             is_backed_up: report.is_backed_up,
             receipt_due_ms: report.receipt_due_ms,
             privacy_warning: report.privacy_warning.map(|warning| warning.to_string()),
@@ -273,7 +289,7 @@ impl From<qcf_client::SendProgress> for SendProgress {
 
 fn parse_request(address: &str, note: String, is_named: bool) -> Result<qcf_client::Draft> {
     let address = parse_address(address)?.as_str().to_owned();
-    Ok(qcf_client::Draft::new(Recipient::Address { address, is_named }, parse_note(note)?.as_str()))
+    Ok(qcf_client::Draft::new(Recipient::Address { address, is_named }, note))
 }
 
 fn list_entries(profile: &Profile, network: &Network) -> Result<Vec<OutboxEntry>> {
@@ -296,6 +312,12 @@ fn list_entries(profile: &Profile, network: &Network) -> Result<Vec<OutboxEntry>
     profile.list_outbox()?.into_iter().map(convert_entry).collect()
 }
 
-fn parse_note(note: String) -> Result<Note> {
-    Note::new(note).map_err(|error| QcfError::InvalidInput(error.to_string()))
+/// Stores `draft`, unless a repeated call has stored its text under another id.
+fn keep_draft(profile: &Profile, draft: &qcf_client::Draft) -> Result<()> {
+    if profile.get_draft_status(&draft.id)?.is_some()
+        || profile.find_draft_with_text(draft)?.is_none()
+    {
+        profile.save_draft(draft)?;
+    }
+    Ok(())
 }

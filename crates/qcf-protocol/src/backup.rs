@@ -1,7 +1,5 @@
 //! Backup records, from which a codename restores a request on another device.
 
-use std::io::Read;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
     Digest,
@@ -12,11 +10,16 @@ use rand::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
-    Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, codec::encode,
-    constants::MAX_NOTE_SIZE, reply::ReplyKey, thread::ThreadToken,
+    Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind,
+    codec::encode,
+    constants::MAX_NOTE_SIZE,
+    note::{NoteField, NotePart},
+    reply::ReplyKey,
+    thread::ThreadToken,
 };
 
-const TRUNCATION_MARK: &str = "…";
+/// What the other fields of a [`RequestBackup`] leave of a record.
+const NOTE_FIELD_SIZE: usize = MAX_NOTE_SIZE - 88;
 
 /// Locates and opens the backups of one codename's requests to one recipient.
 #[derive(Clone, ZeroizeOnDrop)]
@@ -32,12 +35,27 @@ pub struct RequestBackup {
     pub expiry_s: u32,
     request_scalar: [u8; 32],
     pub token: ThreadToken,
-    /// A record holds its first 168 bytes.
     #[borsh(skip)]
-    pub note: String,
+    #[zeroize(skip)]
+    pub note: BackupNote,
     /// Whether the request is accepted if this backup is: before it, or in the same submission.
     #[borsh(skip)]
     pub is_accepted: bool,
+}
+
+/// As much of a note as its backup holds. A backup is one record, however long the note is.
+#[derive(Clone, Default)]
+pub struct BackupNote(NoteField);
+
+impl BackupNote {
+    /// Its duration depends on `text`, so call it before a connection is open.
+    pub fn new(text: &str) -> Self {
+        Self(NoteField::from_excerpt(text, NOTE_FIELD_SIZE))
+    }
+
+    pub fn to_text(&self) -> String {
+        NotePart::decode(self.0.as_bytes()).text
+    }
 }
 
 impl BackupKey {
@@ -68,7 +86,7 @@ impl BackupKey {
         let plaintext = record.open(&self.derive_secret(&record.get_point()), log)?;
         let mut body = plaintext.get_body();
         let mut backup = RequestBackup::deserialize(&mut body).ok()?;
-        body.read_to_string(&mut backup.note).ok()?;
+        backup.note = BackupNote(NoteField::from_bytes(body));
         backup.is_accepted = plaintext.get_kind() == RecordKind::AcceptedBackup;
         (backup.is_accepted || plaintext.get_kind() == RecordKind::Backup).then_some(backup)
     }
@@ -82,7 +100,7 @@ impl BackupKey {
             expiry_s: 0,
             request_scalar: *Ephemeral::from_seed(&derive_value("qcf-v1-decoy-seed")).as_bytes(),
             token: ThreadToken(Default::default()),
-            note: String::new(),
+            note: BackupNote::default(),
             is_accepted: false,
         }
     }
@@ -93,7 +111,13 @@ impl BackupKey {
 }
 
 impl RequestBackup {
-    pub fn new(id: Digest, period: u32, key: &ReplyKey, token: ThreadToken, note: String) -> Self {
+    pub fn new(
+        id: Digest,
+        period: u32,
+        key: &ReplyKey,
+        token: ThreadToken,
+        note: BackupNote,
+    ) -> Self {
         let (request_scalar, expiry_s) = key.get_request_inputs();
         let request_scalar = *request_scalar;
         Self { id, period, expiry_s, request_scalar, token, note, is_accepted: false }
@@ -115,15 +139,7 @@ impl RequestBackup {
 
     fn to_plaintext(&self) -> Plaintext {
         let fields = Zeroizing::new(encode(self));
-        let (note, max_size) = (self.note.as_str(), MAX_NOTE_SIZE - fields.len());
-        let (note, mark) = match note.len() > max_size {
-            true => {
-                let end = note.floor_char_boundary(max_size - TRUNCATION_MARK.len());
-                (&note[..end], TRUNCATION_MARK)
-            }
-            false => (note, ""),
-        };
-        let body = Zeroizing::new([&fields, note.as_bytes(), mark.as_bytes()].concat());
+        let body = Zeroizing::new([&fields, self.note.0.as_bytes()].concat());
         let kind = if self.is_accepted { RecordKind::AcceptedBackup } else { RecordKind::Backup };
         Plaintext::new(kind, &body).expect("the note was truncated to fit")
     }

@@ -21,6 +21,7 @@ pub mod merkle;
 pub mod message;
 pub mod mixing;
 pub mod network;
+pub mod note;
 pub mod oblivious;
 pub mod parameters;
 pub mod pass;

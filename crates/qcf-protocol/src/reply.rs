@@ -18,6 +18,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use crate::{
     LogId, MailboxSelector, Plaintext, Record, RecordKind,
     constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS, SLOT_LIFETIME_MS},
+    note::PartLink,
     thread::ThreadToken,
 };
 
@@ -49,6 +50,11 @@ pub struct ReplyKey {
 impl SessionKey {
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0
+    }
+
+    /// Returns the link to `reply`, the record that has this key.
+    pub fn derive_part_link(&self, reply: &Record) -> PartLink {
+        PartLink::derive(&self.0, reply)
     }
 }
 
@@ -82,6 +88,11 @@ impl ReplyCapability {
     pub fn derive_thread_token(&self) -> ThreadToken {
         let key = derive_key("qcf-v1-thread-token", &self.secret, &[]);
         ThreadToken(std::array::from_fn(|index| key[index]))
+    }
+
+    /// Returns the link to `request`, the record that has this capability.
+    pub fn derive_part_link(&self, request: &Record) -> PartLink {
+        PartLink::derive(&self.secret, request)
     }
 
     /// Returns the agreed times, in Unix milliseconds, in which the source looks for replies. Both

@@ -11,6 +11,8 @@ use crate::{
 
 const TOKEN_SIZE: usize = 16;
 pub const MAX_FOLLOW_UP_NOTE_SIZE: usize = MAX_NOTE_SIZE - TOKEN_SIZE;
+/// The longest note of a follow-up that leaves room for a [`ReplyTag`].
+pub const MAX_TAGGED_NOTE_SIZE: usize = MAX_FOLLOW_UP_NOTE_SIZE - TRAILER_SIZE;
 
 /// A secret of the sender and the recipient of a thread's first request. Each can use it, so it
 /// proves nothing to anyone else.

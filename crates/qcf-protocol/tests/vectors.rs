@@ -15,8 +15,10 @@ use qcf_protocol::{
     RecordGroup, RecordKind, Rejection, Request, Response, Submission, VoteSubject,
     codec::encode,
     merkle::{compute_root, hash_leaf, list_proof_subtrees},
+    note::NotePart,
     read::{Index, MailboxRequest, Origin, RangeRequest, ReadChunk, ReadRequest},
     record::compute_record_id,
+    reply::ReplyCapability,
     testing::find_mix_key,
 };
 use serde_json::{Value, json};
@@ -135,6 +137,26 @@ fn records_match() {
     };
     let cases = [(1, String::new()), (2, "Können wir reden?".into()), (3, "x".repeat(256))];
     assert_published("records.json", cases.map(describe));
+}
+
+/// The fields are inputs, because another version of Brotli may compress a text differently.
+#[test]
+fn note_fields_match() {
+    let load_cases = |name| -> Vec<Value> {
+        serde_json::from_slice(&fs::read(get_path(name)).unwrap()).unwrap()
+    };
+    let decode_hex = |value: &Value| hex::decode(value.as_str().unwrap()).unwrap();
+    let (cases, linked) = (load_cases("notes.json"), &load_cases("records.json")[0]);
+    let record = Record(decode_hex(&linked["record"]).try_into().unwrap());
+    let secret = decode_hex(&linked["secret"]).try_into().unwrap();
+    let link = ReplyCapability::new(&record, &secret).derive_part_link(&record);
+    let describe = |case: &Value| {
+        let NotePart { text, links, part_count } = NotePart::decode(&decode_hex(&case["field"]));
+        assert!(links.iter().all(|it| *it == link));
+        let links = Vec::from_iter(links.iter().map(|link| hex::encode(encode(link))));
+        json!({ "field": case["field"], "text": text, "links": links, "part_count": part_count })
+    };
+    assert_published("notes.json", cases.iter().map(describe));
 }
 
 #[test]

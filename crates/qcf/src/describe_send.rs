@@ -39,7 +39,8 @@ pub fn describe_resend(instruction: &str, network: &Network) -> String {
     )
 }
 
-/// Returns what looks mistyped in `draft`, and whether it would deliver a saved note twice.
+/// Returns what looks mistyped in `draft`, and whether it would deliver a saved note twice or take
+/// several records.
 pub fn describe_input_doubts(
     client: &Client,
     draft: &Draft,
@@ -59,5 +60,7 @@ pub fn describe_input_doubts(
     if draft.note.trim().is_empty() && !allows_empty_note {
         sentences.push("The note is empty.".to_owned());
     }
+    sentences
+        .extend(client.get_profile().measure_draft(draft).ok().and_then(|it| it.describe_cost()));
     (!sentences.is_empty()).then(|| sentences.join(" "))
 }

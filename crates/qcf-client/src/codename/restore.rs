@@ -210,7 +210,7 @@ impl Transaction<'_> {
         if backup.is_accepted {
             self.put(&AcceptedRequest(id))?;
         }
-        self.put(&RestoredRequest { id, note: backup.note.clone(), time_ms })?;
+        self.put(&RestoredRequest { id, note: backup.note.to_text(), time_ms })?;
         self.put(&SentRequest { id, address: recipient.clone(), token: backup.token.clone() })
     }
 

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_protocol::{
     Digest, VerifiedCheckpoint, VerifiedPage,
-    backup::{BackupKey, RequestBackup},
+    backup::{BackupKey, BackupNote, RequestBackup},
     delay::MAX_PERIOD_COUNT,
 };
 use tokio::{sync::oneshot, time::timeout};
@@ -68,7 +68,7 @@ impl BackupScan {
     pub fn list_backups(&self) -> Vec<RequestBackup> {
         let add_note = |(backup, note): &(RequestBackup, String)| {
             let mut backup = backup.clone();
-            backup.note.clone_from(note);
+            backup.note = BackupNote::new(note);
             backup.is_accepted = self.accepted_ids.contains(&backup.id);
             backup
         };
@@ -84,7 +84,7 @@ impl BackupScan {
                 continue;
             }
             let offset = self.backups.partition_point(|(it, _)| it.expiry_s <= backup.expiry_s);
-            let note = backup.note.clone();
+            let note = backup.note.to_text();
             self.backups.insert(offset, (backup, note));
             if self.backups.len() > MAX_REQUEST_COUNT {
                 self.accepted_ids.remove(&self.backups.remove(0).0.id);

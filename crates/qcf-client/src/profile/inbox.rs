@@ -4,7 +4,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Digest, LogId, Network, Record,
+    Address, Digest, LogId, Network, Record, Schedule,
     archive::is_archive,
     record::compute_record_id,
     registration::VerifiedOwnership,
@@ -27,7 +27,8 @@ pub struct Message {
     pub id: Digest,
     pub log: LogId,
     pub position: u64,
-    /// Text from a stranger: show it as text, never as markup. Empty for a notice.
+    /// Text from a stranger: show it as text, never as markup. Empty for a notice. Of a note in several
+    /// records, a part that can no longer arrive is replaced by a line that says so.
     pub note: String,
     pub kind: MessageKind,
     /// The agreed time at which it was sent, to its slot, in Unix milliseconds. `None` for a request
@@ -90,7 +91,7 @@ pub enum MessageKind {
 #[derive(Clone)]
 pub(crate) struct InboxEntry {
     pub message: Message,
-    /// Present for a request.
+    /// Present for a request, unless its last part is missing.
     pub capability: Option<ReplyCapability>,
 }
 
@@ -219,14 +220,16 @@ impl Transaction<'_> {
         let (mut time_ms, mut device) = (record.estimate_time_ms(network, log.period), None);
         let mut answered_reply = None;
         let (note, kind, capability) = match content {
-            Content::FollowUp { note, thread_id, reply_tag, capability } => {
+            Content::FollowUp { note, thread_id, reply_tag, capability, .. } => {
                 answered_reply = self.find_answered_reply(&thread_id, reply_tag)?;
                 (note, MessageKind::Request { sender: None }, Some(capability))
             }
-            Content::Request { note, sender, capability } => {
-                (note, MessageKind::Request { sender }, Some(capability))
+            Content::Request { note, part, sender, capability } => {
+                // The sender has no reply key for an earlier part.
+                let is_answerable = part.is_none_or(|part| part.is_last());
+                (note, MessageKind::Request { sender }, is_answerable.then_some(capability))
             }
-            Content::Reply { note, request_id, session_key } => {
+            Content::Reply { note, request_id, session_key, .. } => {
                 if self.has_reply_tombstone(&id, &request_id)? {
                     return Ok(None);
                 }
@@ -309,6 +312,19 @@ impl Transaction<'_> {
     pub(super) fn get_reply_thread_id(&self, request_id: &Digest) -> StorageResult<Digest> {
         let request = self.get::<SentRequest>(request_id)?;
         Ok(request.map_or(*request_id, |request| request.get_thread_id()))
+    }
+
+    /// Like [`Self::add_message`], for the entry of a record with `expiry_s`.
+    pub(crate) fn add_fetched_message(
+        &self,
+        entry: &InboxEntry,
+        expiry_s: u32,
+        schedule: &Schedule,
+    ) -> StorageResult<()> {
+        if schedule.find_closing_period(expiry_s).is_some() {
+            self.record_arrival_order(&entry.message)?;
+        }
+        self.add_message(entry)
     }
 
     /// `entry` is the latest result of [`Self::create_inbox_entry`].

@@ -15,6 +15,7 @@ mod listing;
 mod message_store;
 mod migration;
 mod network;
+mod note_parts;
 mod outbox;
 mod proxy;
 mod schema;

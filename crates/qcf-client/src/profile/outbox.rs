@@ -47,6 +47,7 @@ impl Transaction<'_> {
         self.delete::<SavedBackup>(id)?;
         self.erase_scans_of_request(id)?;
         self.delete_pending_backups(id)?;
+        self.delete_reply_parts(id)?;
         if let Some(restored) = self.get(id)? {
             self.put(&RestoredRequest { note: String::new(), ..restored })?;
         }

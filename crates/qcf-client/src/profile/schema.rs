@@ -70,6 +70,8 @@ impl Schema for ProfileSchema {
             | "draft_tombstone" | "sent_request" | "restored_request" | "manifest_progress" => {
                 Some(BlockKind::PackedSent)
             }
+            // Strangers decide the size of this table, and every fetch rewrites the other.
+            "note_part" => Some(BlockKind::PackedSent),
             _ => Some(BlockKind::PackedState),
         }
     }

@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use super::{
     AgreedTime, QueuedPage,
     commit_planner::Changes,
-    decryption::{ProfileKeys, TriedPage},
+    decryption::{DecryptedRecord, ProfileKeys, TriedPage},
     page_queue::QueueAllowance,
     session::SessionResult,
     subscription::{DownloadEnd, DownloadScope},
@@ -175,9 +175,10 @@ impl Commit {
         Ok(CommitResult { keys, checks, loaded_pages, has_more_pages, summary: None })
     }
 
-    /// If the page queue is empty, also erases unneeded keys.
+    /// If the page queue is empty, also releases the parts of notes, and erases unneeded keys.
     fn create_summary(&self, transaction: &Transaction) -> StorageResult<Summary> {
         if transaction.count_untried_records()? == 0 {
+            transaction.release_parts()?;
             transaction.erase_unneeded_keys()?;
         }
         let messages = match &self.listing {
@@ -199,12 +200,13 @@ fn store_messages(
         let (mailbox, period) = (tried.page.mailbox, tried.page.log.period);
         transaction.add_warning(mailbox, WarningCause::MissingKey, period..period + 1, schedule)?;
     }
-    for entry in tried.iterate_new_entries(transaction, start) {
-        let (entry, record) = entry?;
-        if schedule.find_closing_period(record.get_expiry_s()).is_some() {
-            transaction.record_arrival_order(&entry.message)?;
+    for decrypted in tried.iterate_decrypted_records(transaction, start) {
+        let DecryptedRecord { record, part, entry } = decrypted?;
+        if let Some(part) = part {
+            transaction.add_part(tried.page.mailbox, record, part, entry, schedule)?;
+        } else if let Some(entry) = entry {
+            transaction.add_fetched_message(&entry, record.get_expiry_s(), schedule)?;
         }
-        transaction.add_message(&entry)?;
     }
     Ok(())
 }

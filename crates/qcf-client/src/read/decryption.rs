@@ -14,7 +14,7 @@ use qcf_protocol::{Digest, Network, Record};
 
 use super::QueuedPage;
 use crate::{
-    Client, Content, Decryptor, Keyring, Mailbox,
+    Client, Content, Decryptor, Keyring, Mailbox, PartPosition,
     profile::{Identity, InboxEntry, OpenRequest, StorageResult, Transaction},
 };
 
@@ -64,6 +64,14 @@ pub(super) struct TriedPage {
     keys: Option<Arc<MailboxKeys>>,
     /// By index in `page`, with the network under which they verified.
     contents: BTreeMap<usize, (Content, Arc<Network>)>,
+}
+
+/// A record that has decrypted.
+pub(super) struct DecryptedRecord<'a> {
+    pub record: &'a Record,
+    pub part: Option<&'a PartPosition>,
+    /// `None` if the inbox holds it, or must not.
+    pub entry: Option<InboxEntry>,
 }
 
 impl Client {
@@ -177,20 +185,19 @@ impl TriedPage {
         !self.contents.is_empty()
     }
 
-    /// Returns the entries for the records from `start` on that the inbox does not hold, each with
-    /// its record. Each is created when the iterator reaches it.
-    pub fn iterate_new_entries(
+    /// Returns the decrypted records from `start` on. Each entry is created when the iterator reaches it.
+    pub fn iterate_decrypted_records(
         &self,
         transaction: &Transaction,
         start: u64,
-    ) -> impl Iterator<Item = StorageResult<(InboxEntry, &Record)>> {
+    ) -> impl Iterator<Item = StorageResult<DecryptedRecord<'_>>> {
         let contents = self.contents.range(start.saturating_sub(self.page.start) as usize..);
-        contents.filter_map(move |(&index, (content, network))| {
+        contents.map(move |(&index, (content, network))| {
             let QueuedPage { log, start, records, .. } = &*self.page;
             let (position, record) = (start + index as u64, &records[index]);
             let entry =
                 transaction.create_inbox_entry(*log, position, record, content.clone(), network);
-            entry.map(|entry| entry.map(|entry| (entry, record))).transpose()
+            Ok(DecryptedRecord { record, part: content.get_part(), entry: entry? })
         })
     }
 }

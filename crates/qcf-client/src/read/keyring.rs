@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::ibe::{IdentityKey, PreparedKey};
 use qcf_protocol::{
     Address, Digest, LogId, Network, Record, RecordKind,
     archive::is_archive,
+    note::{NotePart, PartLink},
     registration::{NamedRequest, VerifiedOwnership, is_notice_in_time, verify_notice},
     reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::{ReplyTag, ThreadToken},
@@ -19,25 +21,29 @@ pub struct Keyring {
     reply_keys: Vec<(Digest, ReplyKey)>,
 }
 
-/// What a record says, with every claim in it verified. A note that is not UTF-8 has replacement
-/// characters.
+/// What a record says, with every claim in it verified. A malformed note has replacement
+/// characters. If `part` is present, `note` is one part of a longer text, and only the last part can be
+/// answered.
 #[derive(Clone)]
 pub enum Content {
     /// `sender` is the proven address of a named request.
     Request {
         note: String,
+        part: Option<PartPosition>,
         sender: Option<Address>,
         capability: ReplyCapability,
     },
     /// A further request by whoever knows the secret of the thread.
     FollowUp {
         note: String,
+        part: Option<PartPosition>,
         thread_id: Digest,
         reply_tag: Option<ReplyTag>,
         capability: ReplyCapability,
     },
     Reply {
         note: String,
+        part: Option<PartPosition>,
         request_id: Digest,
         session_key: SessionKey,
     },
@@ -45,8 +51,35 @@ pub enum Content {
     Notice(VerifiedOwnership),
 }
 
+/// Where a record belongs in a note of several.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct PartPosition {
+    /// What the later parts list in `earlier_links`.
+    pub link: PartLink,
+    /// One for each earlier part, in order.
+    pub earlier_links: Vec<PartLink>,
+    pub part_count: u8,
+}
+
 /// The threads that trial-decrypt.
 pub struct Decryptor(rayon::ThreadPool);
+
+impl Content {
+    pub fn get_part(&self) -> Option<&PartPosition> {
+        match self {
+            Self::Request { part, .. } | Self::FollowUp { part, .. } | Self::Reply { part, .. } => {
+                part.as_ref()
+            }
+            Self::Notice(_) => None,
+        }
+    }
+}
+
+impl PartPosition {
+    pub fn is_last(&self) -> bool {
+        self.earlier_links.len() + 1 == usize::from(self.part_count)
+    }
+}
 
 impl Keyring {
     /// Names and notices verify against the rosters that `network` knows.
@@ -84,11 +117,9 @@ impl Keyring {
         self.open_as_recipient(network, log, record).or_else(|| {
             self.reply_keys.iter().find_map(|(request_id, key)| {
                 let (plaintext, session_key) = key.open_reply(record, log)?;
-                Some(Content::Reply {
-                    note: decode_note(plaintext.get_body()),
-                    request_id: *request_id,
-                    session_key,
-                })
+                let (note, part) =
+                    decode_note(plaintext.get_body(), session_key.derive_part_link(record));
+                Some(Content::Reply { note, part, request_id: *request_id, session_key })
             })
         })
     }
@@ -96,7 +127,8 @@ impl Keyring {
     fn open_as_recipient(&self, network: &Network, log: LogId, record: &Record) -> Option<Content> {
         let (address, key) = self.identity_keys.get(&log.period)?;
         let (plaintext, secret) = record.decrypt(key, log)?;
-        let body = plaintext.get_body();
+        let (body, capability) = (plaintext.get_body(), ReplyCapability::new(record, &secret));
+        let link = capability.derive_part_link(record);
         let (note, sender) = match plaintext.get_kind() {
             kind if is_archive(log.period) && kind != RecordKind::Notice => return None,
             RecordKind::Request => (body, None),
@@ -114,10 +146,10 @@ impl Keyring {
             }
             RecordKind::FollowUp => {
                 let (token, note) = ThreadToken::parse_follow_up(body)?;
-                let (thread_id, capability) =
-                    (token.compute_thread_id(address), ReplyCapability::new(record, &secret));
-                let (note, reply_tag) = (decode_note(note), ReplyTag::from_follow_up(&plaintext));
-                return Some(Content::FollowUp { note, thread_id, reply_tag, capability });
+                let (note, part) = decode_note(note, link);
+                let (thread_id, reply_tag) =
+                    (token.compute_thread_id(address), ReplyTag::from_follow_up(&plaintext));
+                return Some(Content::FollowUp { note, part, thread_id, reply_tag, capability });
             }
             RecordKind::Notice => {
                 let ownership = verify_notice(network, address, body).ok()?;
@@ -128,11 +160,8 @@ impl Keyring {
             // secret.
             RecordKind::Reply | RecordKind::Backup | RecordKind::AcceptedBackup => return None,
         };
-        Some(Content::Request {
-            note: decode_note(note),
-            sender,
-            capability: ReplyCapability::new(record, &secret),
-        })
+        let (note, part) = decode_note(note, link);
+        Some(Content::Request { note, part, sender, capability })
     }
 }
 
@@ -170,6 +199,8 @@ impl Decryptor {
     }
 }
 
-fn decode_note(bytes: &[u8]) -> String {
-    String::from_utf8_lossy(bytes).into_owned()
+/// `link` is that of the record with the note `field`.
+fn decode_note(field: &[u8], link: PartLink) -> (String, Option<PartPosition>) {
+    let NotePart { text, links: earlier_links, part_count } = NotePart::decode(field);
+    (text, (part_count > 1).then_some(PartPosition { link, earlier_links, part_count }))
 }

@@ -39,7 +39,7 @@ pub(crate) use self::{
 pub use self::{
     coverage::{Completeness, KeyStatus, MailboxState, MailboxStatus},
     fetch::{FetchOptions, FetchProgress},
-    keyring::{Content, Decryptor, Keyring},
+    keyring::{Content, Decryptor, Keyring, PartPosition},
     report::{FetchReport, MailboxRead},
     subscription::Mailbox,
     watch::WatchEvent,

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::decryption::TriedPage;
+use super::decryption::{DecryptedRecord, TriedPage};
 use crate::{Digest, Message, MessageKind, Profile, ProfileError};
 
 pub(super) type MessageListener = Arc<dyn Fn(Vec<Message>) + Send + Sync>;
@@ -33,11 +33,16 @@ impl Preview {
         }
         let messages = self.profile.read(|transaction| {
             let mut messages = Vec::new();
-            for entry in tried_pages.iter().flat_map(|it| it.iterate_new_entries(transaction, 0)) {
-                let (mut entry, _) = entry?;
+            for decrypted in
+                tried_pages.iter().flat_map(|it| it.iterate_decrypted_records(transaction, 0))
+            {
+                let DecryptedRecord { entry: Some(mut entry), part, .. } = decrypted? else {
+                    continue;
+                };
                 entry.message.is_follow_up |=
                     self.record_request(&entry.message) && transaction.claims_thread(&entry)?;
-                messages.push(entry.message);
+                // Only a commit joins the parts of a note.
+                messages.extend(part.is_none().then_some(entry.message));
             }
             Ok(messages)
         })?;

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Digest, Network,
-    backup::{BackupKey, RequestBackup},
+    backup::{BackupKey, BackupNote, RequestBackup},
     constants::SLOT_LIFETIME_MS,
     reply::ReplyKey,
 };
@@ -126,7 +126,13 @@ impl Transaction<'_> {
         let backup = match (&entry, self.get::<RestoredRequest>(id)?) {
             (Some(entry), _) => {
                 let note = self.get_sent_draft(id)?.map(|sent| sent.draft.note).unwrap_or_default();
-                Some(RequestBackup::new(*id, entry.get_log().period, &key, sent.token, note))
+                Some(RequestBackup::new(
+                    *id,
+                    entry.get_log().period,
+                    &key,
+                    sent.token,
+                    BackupNote::new(&note),
+                ))
             }
             (None, restored) => restored.and_then(|it| recreate_backup(&it, &key, &sent, network)),
         };
@@ -238,7 +244,7 @@ fn recreate_backup(
         schedule.get_period(expiry_ms.saturating_sub(schedule.get_max_lifetime_ms() + 1));
     let get_hash = |key: &ReplyKey| key.get_capability().select_mailbox().hash;
     (first_period..=schedule.get_period(expiry_ms)).find_map(|period| {
-        let (token, note) = (sent.token.clone(), restored.note.clone());
+        let (token, note) = (sent.token.clone(), BackupNote::new(&restored.note));
         let mut backup = RequestBackup::new(restored.id, period, key, token, note);
         backup.expiry_s = u32::try_from(expiry_ms / 1000).ok()?;
         let candidate = backup.restore_key(network, &sent.address, backup.expiry_s)?;

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use qcf_protocol::{Address, Digest, backup::BackupKey};
+use qcf_protocol::{Address, backup::BackupKey};
 
 use super::{
     Draft, Recipient, SendOptions, SendReport, attempt::SendAttempt, content::CheckedDraft,
@@ -34,10 +34,10 @@ impl Client {
         if let Some(claimed) = first_claim.await? {
             return self.send_claimed_draft(claimed, options, stop).await;
         }
-        let (client, owned_draft, version) =
-            (self.clone(), draft.clone(), options.expected_version);
+        let (client, owned_draft, owned_options) = (self.clone(), draft.clone(), options.clone());
         let (profile, _cancellation) = self.profile.with_lock_cancellation();
-        let claim = run_blocking(move || client.claim_draft_in(&profile, owned_draft, version));
+        let claim =
+            run_blocking(move || client.claim_draft_in(&profile, owned_draft, &owned_options));
         let mut stop = pin!(stop);
         tokio::select! {
             biased;
@@ -54,7 +54,7 @@ impl Client {
 
     /// Stores `draft` as being sent. It blocks on the disk, and on the profile's lock.
     pub fn claim_draft(&self, draft: Draft) -> Result<ClaimedDraft, Error> {
-        self.claim_draft_in(&self.profile, draft, None)
+        self.claim_draft_in(&self.profile, draft, &SendOptions::default())
     }
 
     /// Like [`Self::claim_draft`], but if another call has the lock, it only puts the note on disk and
@@ -65,7 +65,7 @@ impl Client {
         options: &SendOptions,
     ) -> Result<Option<ClaimedDraft>, Error> {
         let version = options.expected_version;
-        match self.claim_draft_in(&self.profile.without_lock_wait(), draft.clone(), version) {
+        match self.claim_draft_in(&self.profile.without_lock_wait(), draft.clone(), options) {
             Err(Error::Profile(ProfileError { kind: ProfileErrorKind::Locked, .. })) => {}
             result => return result.map(Some),
         }
@@ -80,15 +80,15 @@ impl Client {
         &self,
         profile: &Profile,
         draft: Draft,
-        expected_version: Option<Digest>,
+        options: &SendOptions,
     ) -> Result<ClaimedDraft, Error> {
         // One transaction, so that a later deletion of the request which `draft` answers cancels it.
         let (checked_draft, backup_key, attempt) = profile.write(|transaction| {
             transaction.check_proxy(&self.core)?;
-            if let Some(conflict) = transaction.find_conflict(&draft, expected_version)? {
+            if let Some(conflict) = transaction.find_conflict(&draft, options.expected_version)? {
                 return Ok(Err(conflict.cause));
             }
-            match transaction.check_draft(&draft)? {
+            match transaction.check_draft(&draft, options.allows_several_records)? {
                 Ok(checked) => {
                     let backup_key = transaction.find_backup_key(&draft, &checked)?;
                     Ok(Ok((checked, backup_key, transaction.start_sending(&self.profile, &draft)?)))

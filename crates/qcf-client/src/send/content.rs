@@ -1,35 +1,38 @@
-//! A draft that has passed its checks, and the record that it becomes.
+//! A draft that has passed its checks, and the records that it becomes.
 
 use qcf_protocol::{
     Address, Digest, Network, Submission,
     constants::SLOT_LIFETIME_MS,
-    registration::NamedSender,
+    note::{EncodedNote, MAX_PART_COUNT, NoteField, PartLink},
+    registration::{NamedSender, NoteTooLong},
     reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::ThreadToken,
 };
 
-use super::{Draft, Note, Recipient, RecordBuilder};
+use super::{Draft, Recipient, RecordBuilder, note_size::NoteKind};
 use crate::{
     InputError, Mailbox, MessageKind,
     profile::{Identity, InboxEntry, OpenRequest, SentRequest, StorageResult, Transaction},
 };
 
-pub(super) enum CheckedDraft {
+pub(super) struct CheckedDraft {
+    target: Target,
+    note: EncodedNote,
+}
+
+enum Target {
     Request {
         recipient: Address,
         sender: Option<Box<Identity>>,
-        note: Note,
     },
     FollowUp {
         request: SentRequest,
         reply_id: Digest,
-        note: Note,
     },
     /// `recipient` is the sender of a named request.
     Reply {
         recipient: Option<Address>,
         capability: ReplyCapability,
-        note: Note,
     },
 }
 
@@ -43,47 +46,46 @@ pub(super) struct SealedDraft {
 }
 
 impl crate::Profile {
-    /// Returns the most bytes that the note of a named request holds, or `None` without an address.
-    pub fn get_max_named_note_size(&self) -> Result<Option<usize>, crate::ProfileError> {
-        use qcf_protocol::registration::NoteTooLong;
-        let identity = self.read(|transaction| transaction.get::<Identity>(&()))?;
-        Ok(identity.map(|it| match call_with_sender(&it, |it| it.check_note_size(usize::MAX)) {
-            Err(NoteTooLong::Note { limit, .. }) => limit,
-            _ => 0,
-        }))
-    }
-
     /// Returns whether `draft` answers a notice, or needs a message or a request that the profile lacks.
     pub fn is_unanswerable_reply(&self, draft: &Draft) -> Result<bool, crate::ProfileError> {
         use InputError::{NotARequest, RequestDeleted, UnknownId};
-        // The error of an oversized note would hide that of the recipient.
-        let empty_draft = Draft::new(draft.recipient.clone(), "");
-        let result = self.read(|transaction| transaction.check_draft(&empty_draft))?;
+        let result = self.read(|transaction| transaction.check_recipient(&draft.recipient))?;
         Ok(matches!(result, Err(NotARequest | RequestDeleted | UnknownId)))
     }
 }
 
 impl Transaction<'_> {
+    /// Compresses the note, so that no step after the first connection takes a time that depends on it.
     pub(super) fn check_draft(
         &self,
         draft: &Draft,
+        allows_several_records: bool,
     ) -> StorageResult<Result<CheckedDraft, InputError>> {
-        let note = Note::new(draft.note.as_str());
-        Ok(match &draft.recipient {
+        Ok(self.check_recipient(&draft.recipient)?.and_then(|target| {
+            let (kind, text) = (target.get_note_kind()?, &draft.note);
+            let note = (kind.encode_text(text, MAX_PART_COUNT))
+                .map_err(|excess| InputError::from_excess(text, excess))?;
+            if note.get_part_count() > 1 && !allows_several_records {
+                return Err(InputError::SeveralRecordsUnconfirmed(kind.measure_text(text)));
+            }
+            Ok(CheckedDraft { target, note })
+        }))
+    }
+
+    fn check_recipient(&self, recipient: &Recipient) -> StorageResult<Result<Target, InputError>> {
+        Ok(match recipient {
             Recipient::Address { address, is_named } => {
-                let identity = self.get::<Identity>(&())?;
-                note.and_then(|note| check_request(address, *is_named, identity, note))
+                check_request(address, *is_named, self.get::<Identity>(&())?)
             }
             Recipient::SenderOf { request_id } => {
-                let entry = self.get_inbox_entry(request_id)?;
-                match entry.as_ref().and_then(|entry| entry.message.get_request_id()) {
-                    Some(answered_id) => {
-                        let request = self.get::<SentRequest>(&answered_id)?;
-                        note.and_then(|note| check_follow_up(request, *request_id, note))
-                    }
-                    None => {
-                        note.and_then(|note| check_reply(entry.ok_or(InputError::UnknownId)?, note))
-                    }
+                let Some(entry) = self.get_inbox_entry(request_id)? else {
+                    return Ok(Err(InputError::UnknownId));
+                };
+                match entry.message.get_request_id() {
+                    Some(answered_id) => (self.get::<SentRequest>(&answered_id)?)
+                        .map(|request| Target::FollowUp { request, reply_id: *request_id })
+                        .ok_or(InputError::RequestDeleted),
+                    None => check_reply(entry),
                 }
             }
         })
@@ -92,25 +94,29 @@ impl Transaction<'_> {
 
 impl CheckedDraft {
     pub fn get_recipient(&self) -> Option<&Address> {
-        match self {
-            Self::Request { recipient, .. } => Some(recipient),
-            Self::FollowUp { request, .. } => Some(&request.address),
-            Self::Reply { recipient, .. } => recipient.as_ref(),
+        match &self.target {
+            Target::Request { recipient, .. } => Some(recipient),
+            Target::FollowUp { request, .. } => Some(&request.address),
+            Target::Reply { recipient, .. } => recipient.as_ref(),
         }
+    }
+
+    pub fn is_reply(&self) -> bool {
+        matches!(self.target, Target::Reply { .. })
     }
 
     /// Returns the latest `end_ms` of a slot that can take the record, and the error of a later one.
     /// A send that ended after its offer would show an observer what kind of record it had.
     pub fn get_slot_limit(&self, network: &Network) -> Option<(u64, InputError)> {
-        match self {
-            Self::Request { sender: Some(identity), .. } => {
+        match &self.target {
+            Target::Request { sender: Some(identity), .. } => {
                 let periods =
                     identity.certificate.get_claim(&identity.address).get_periods(network);
                 let end_ms =
                     network.get_schedule().get_period_start_ms(periods.end().saturating_add(1));
                 Some((end_ms - 1, InputError::RegistrationExpired))
             }
-            Self::Reply { capability, .. } => Some((
+            Target::Reply { capability, .. } => Some((
                 capability.get_polling_window().end - SLOT_LIFETIME_MS,
                 InputError::ReplyTooLate,
             )),
@@ -119,34 +125,91 @@ impl CheckedDraft {
     }
 
     pub fn get_record_count(&self) -> usize {
-        1
+        self.note.get_part_count()
     }
 
     /// `builders` has one for each of [`Self::get_record_count`] consecutive slots.
     pub fn create_records(&self, builders: &[RecordBuilder]) -> Result<SealedDraft, InputError> {
-        let builder = builders[0];
+        let (last_builder, earlier_builders) = builders.split_last().expect("a note has a record");
+        let (mut earlier_submissions, mut links) = (Vec::new(), Vec::new());
+        for builder in earlier_builders {
+            let (submission, link) =
+                self.target.create_earlier_part(builder, &self.note.encode_part(&links))?;
+            earlier_submissions.push(submission);
+            links.push(link);
+        }
+        let sealed = self.target.create_last_part(last_builder, &self.note.encode_part(&links))?;
+        Ok(SealedDraft { earlier_submissions, ..sealed })
+    }
+}
+
+impl Target {
+    fn get_note_kind(&self) -> Result<NoteKind, InputError> {
+        Ok(match self {
+            Self::Request { sender: Some(identity), .. } => {
+                NoteKind::Named { field_size: identity.get_note_field_size()? }
+            }
+            Self::FollowUp { .. } => NoteKind::FollowUp,
+            Self::Request { .. } | Self::Reply { .. } => NoteKind::RequestOrReply,
+        })
+    }
+
+    /// Only the last part has a name or a thread's token, and the profile keeps no key of another.
+    fn create_earlier_part(
+        &self,
+        builder: &RecordBuilder,
+        field: &NoteField,
+    ) -> Result<(Submission, PartLink), InputError> {
+        Ok(match self {
+            Self::Request { recipient, .. }
+            | Self::FollowUp { request: SentRequest { address: recipient, .. }, .. } => {
+                let (submission, key) = builder.create_request(recipient, field);
+                let link = key.get_capability().derive_part_link(&submission.record);
+                (submission, link)
+            }
+            Self::Reply { recipient, capability } => {
+                let (submission, key) =
+                    builder.create_reply(capability, recipient.as_ref(), field)?;
+                let link = key.derive_part_link(&submission.record);
+                (submission, link)
+            }
+        })
+    }
+
+    fn create_last_part(
+        &self,
+        builder: &RecordBuilder,
+        field: &NoteField,
+    ) -> Result<SealedDraft, InputError> {
         match self {
-            Self::Request { recipient, sender, note } => {
+            Self::Request { recipient, sender } => {
                 let (submission, key) = match sender {
                     Some(identity) => call_with_sender(identity, |sender| {
-                        builder.create_named_request(sender, recipient, note)
+                        builder.create_named_request(sender, recipient, field)
                     })?,
-                    None => builder.create_request(recipient, note),
+                    None => builder.create_request(recipient, field),
                 };
                 let token = key.get_capability().derive_thread_token();
                 Ok(SealedDraft::from_request((submission, key), recipient, token, sender.is_some()))
             }
-            Self::FollowUp { request: SentRequest { address, token, .. }, reply_id, note } => {
-                let record = builder.create_follow_up(address, token, reply_id, note)?;
+            Self::FollowUp { request: SentRequest { address, token, .. }, reply_id } => {
+                let record = builder.create_follow_up(address, token, reply_id, field)?;
                 Ok(SealedDraft::from_request(record, address, token.clone(), false))
             }
-            Self::Reply { recipient, capability, note } => {
+            Self::Reply { recipient, capability } => {
                 let (submission, session_key) =
-                    builder.create_reply(capability, recipient.as_ref(), note)?;
+                    builder.create_reply(capability, recipient.as_ref(), field)?;
                 let (earlier_submissions, session_key) = (Vec::new(), Some(session_key));
                 Ok(SealedDraft { submission, earlier_submissions, request: None, session_key })
             }
         }
+    }
+}
+
+impl Identity {
+    /// Returns the bytes that the proof of the address leaves for a note.
+    pub(super) fn get_note_field_size(&self) -> Result<usize, NoteTooLong> {
+        call_with_sender(self, |sender| sender.get_note_field_size())
     }
 }
 
@@ -169,35 +232,20 @@ impl SealedDraft {
     }
 }
 
-fn check_follow_up(
-    request: Option<SentRequest>,
-    reply_id: Digest,
-    note: Note,
-) -> Result<CheckedDraft, InputError> {
-    let request = request.ok_or(InputError::RequestDeleted)?;
-    note.to_follow_up(&request.token, &reply_id)?;
-    Ok(CheckedDraft::FollowUp { request, reply_id, note })
-}
-
 fn check_request(
     address: &str,
     is_named: bool,
     identity: Option<Identity>,
-    note: Note,
-) -> Result<CheckedDraft, InputError> {
+) -> Result<Target, InputError> {
     let recipient = Address::parse(address)?;
-    if !is_named {
-        return Ok(CheckedDraft::Request { recipient, sender: None, note });
-    }
-    let identity = identity.ok_or(InputError::NotRegistered)?;
-    call_with_sender(&identity, |sender| sender.check_note_size(note.as_str().len()))?;
-    Ok(CheckedDraft::Request { recipient, sender: Some(Box::new(identity)), note })
+    let sender = is_named.then(|| identity.map(Box::new).ok_or(InputError::NotRegistered));
+    Ok(Target::Request { recipient, sender: sender.transpose()? })
 }
 
-fn check_reply(request: InboxEntry, note: Note) -> Result<CheckedDraft, InputError> {
+fn check_reply(request: InboxEntry) -> Result<Target, InputError> {
     match (request.message.kind, request.capability) {
         (MessageKind::Request { sender }, Some(capability)) => {
-            Ok(CheckedDraft::Reply { recipient: sender, capability, note })
+            Ok(Target::Reply { recipient: sender, capability })
         }
         _ => Err(InputError::NotARequest),
     }

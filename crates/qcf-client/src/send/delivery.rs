@@ -9,7 +9,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use qcf_protocol::{
     Address, Digest,
-    backup::{BackupKey, RequestBackup},
+    backup::{BackupKey, BackupNote, RequestBackup},
 };
 use tokio::{
     sync::oneshot,
@@ -71,7 +71,8 @@ impl Client {
         let mut delivery =
             Delivery::new(self, options.clone(), draft.id, checked_draft.get_recipient().cloned());
         delivery.report.record_count = checked_draft.get_record_count();
-        let backup = backup_key.as_ref().map(|key| (key, draft.note.as_str()));
+        let backup_note = backup_key.as_ref().map(|_| BackupNote::new(&draft.note));
+        let backup = backup_key.as_ref().zip(backup_note.as_ref());
         let content = SendContent::Note(&checked_draft, backup);
         let steps = Box::pin(delivery.run_steps(&draft, content, &attempt, stop));
         self.store_transitions_during(steps).await?;

@@ -15,6 +15,7 @@ mod delivery;
 mod drafts;
 mod editing;
 mod log_search;
+mod note_size;
 mod outbox;
 mod path;
 mod privacy;
@@ -28,7 +29,6 @@ use std::future::pending;
 
 use qcf_protocol::{Address, Digest, LogId, ServerIndex, reply::SessionKey};
 
-pub(crate) use self::drafts::SentDraft;
 pub use self::{
     address_hint::AddressHint,
     backup::BackupReport,
@@ -38,12 +38,14 @@ pub use self::{
     drafts::{Draft, DraftStatus, Recipient},
     editing::DraftConflict,
     log_search::SearchResult,
+    note_size::NoteSize,
     outbox::OutboxEntry,
     privacy::PrivacyWarning,
     progress::{SendOptions, SendProgress},
     records::{Note, RecordBuilder},
     status::{EncodedEnvelope, PendingReceipt, SendStatus},
 };
+pub(crate) use self::{drafts::SentDraft, note_size::format_characters};
 use crate::{
     Client, Error,
     core::{Outcome, Traffic},
@@ -96,14 +98,14 @@ impl Client {
     }
 
     /// Sends a request that proves the profile's address. It is signed, so the recipient can prove
-    /// to anyone who wrote it: tell the user first. The proof leaves room for about 95 bytes of
-    /// address and note together. Replies arrive in [`Mailbox::Own`](crate::Mailbox).
+    /// to anyone who wrote it: tell the user first. The proof leaves room for about 100 characters
+    /// of English. Replies arrive in [`Mailbox::Own`](crate::Mailbox).
     pub async fn send_named(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
         self.send_draft(&create_request_draft(recipient, note, true)).await
     }
 
     /// Answers the fetched request `id`. This tells its sender that the address is registered, so
-    /// call it only at the user's command. If `id` is a reply, sends a follow-up of at most 240 bytes,
+    /// call it only at the user's command. If `id` is a reply, sends a follow-up,
     /// which is a request in the same thread.
     pub async fn reply(&self, id: &Digest, note: &Note) -> Result<SendReport, Error> {
         self.send_draft(&Draft::new(Recipient::SenderOf { request_id: *id }, note.as_str())).await

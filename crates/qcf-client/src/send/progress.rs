@@ -18,6 +18,7 @@ use qcf_protocol::Digest;
 #[derive(Clone, Default)]
 pub struct SendOptions {
     pub(super) skips_receipt: bool,
+    pub(super) allows_several_records: bool,
     pub(super) expected_version: Option<Digest>,
     on_progress: Option<Arc<dyn Fn(SendProgress) + Send + Sync>>,
     on_upload_end: Option<Arc<dyn Fn() + Send + Sync>>,
@@ -42,6 +43,12 @@ impl SendOptions {
     /// sync, watch or [`Client::resolve_outbox`](crate::Client::resolve_outbox) collects the receipt.
     pub fn without_waiting(self) -> Self {
         Self { skips_receipt: true, ..self }
+    }
+
+    /// Lets the note take up to four records. Have the user confirm
+    /// [`NoteSize::describe_cost`](super::NoteSize::describe_cost) first.
+    pub fn with_several_records(self) -> Self {
+        Self { allows_several_records: true, ..self }
     }
 
     /// Names the [version](super::Draft::get_version) that the caller has last read or stored. The send then fails with

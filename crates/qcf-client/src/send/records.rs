@@ -9,6 +9,7 @@ use qcf_protocol::{
     backup::{BackupKey, RequestBackup},
     constants::{MAX_NOTE_SIZE, SLOT_LIFETIME_MS},
     mixing::MixingSlot,
+    note::{EncodedNote, NoteField},
     registration::NamedSender,
     reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::{ReplyTag, ThreadToken},
@@ -17,35 +18,31 @@ use zeroize::Zeroizing;
 
 use crate::InputError;
 
-/// Text of at most 256 bytes of UTF-8.
+/// Text that fits in one record, with compression if it needs that.
 #[derive(Clone, Default)]
-pub struct Note(Zeroizing<String>);
+pub struct Note {
+    text: Zeroizing<String>,
+    field: NoteField,
+}
 
 impl Note {
+    /// A longer text is sent as a [`Draft`](super::Draft), with
+    /// [`SendOptions::with_several_records`](super::SendOptions::with_several_records).
     pub fn new(text: impl Into<String>) -> Result<Self, InputError> {
         let text = Zeroizing::new(text.into());
-        if text.len() > MAX_NOTE_SIZE {
-            Err(InputError::NoteTooLong { size: text.len() })
-        } else {
-            Ok(Self(text))
-        }
+        let note = EncodedNote::new(&text, MAX_NOTE_SIZE, 1)
+            .map_err(|excess| InputError::from_excess(&text, excess))?;
+        Ok(Self { text, field: note.encode_part(&[]) })
     }
 
     pub fn as_str(&self) -> &str {
-        &self.0
+        &self.text
     }
+}
 
-    pub(super) fn to_follow_up(
-        &self,
-        token: &ThreadToken,
-        reply_id: &Digest,
-    ) -> Result<Plaintext, InputError> {
-        let plaintext = token.create_follow_up(self.0.as_bytes(), ReplyTag::new(reply_id));
-        plaintext.map_err(|_| InputError::FollowUpTooLong { size: self.0.len() })
-    }
-
-    fn to_plaintext(&self, kind: RecordKind) -> Plaintext {
-        Plaintext::new(kind, self.0.as_bytes()).expect("the constructor checked the size")
+impl AsRef<NoteField> for Note {
+    fn as_ref(&self) -> &NoteField {
+        &self.field
     }
 }
 
@@ -77,9 +74,17 @@ impl<'a> RecordBuilder<'a> {
     }
 
     /// Encrypts an anonymous request. The key reads its replies.
-    pub fn create_request(&self, recipient: &Address, note: &Note) -> (Submission, ReplyKey) {
+    pub fn create_request(
+        &self,
+        recipient: &Address,
+        note: &impl AsRef<NoteField>,
+    ) -> (Submission, ReplyKey) {
         let ephemeral = Ephemeral::generate(&mut rand::rng());
-        self.encrypt_request(recipient, &ephemeral, &note.to_plaintext(RecordKind::Request))
+        self.encrypt_request(
+            recipient,
+            &ephemeral,
+            &create_plaintext(note.as_ref(), RecordKind::Request),
+        )
     }
 
     /// Encrypts a request that continues the thread of `token`, in answer to the reply `reply_id`.
@@ -88,10 +93,13 @@ impl<'a> RecordBuilder<'a> {
         recipient: &Address,
         token: &ThreadToken,
         reply_id: &Digest,
-        note: &Note,
+        note: &impl AsRef<NoteField>,
     ) -> Result<(Submission, ReplyKey), InputError> {
         let ephemeral = Ephemeral::generate(&mut rand::rng());
-        Ok(self.encrypt_request(recipient, &ephemeral, &note.to_follow_up(token, reply_id)?))
+        let field = note.as_ref().as_bytes();
+        let plaintext = (token.create_follow_up(field, ReplyTag::new(reply_id)))
+            .map_err(|_| InputError::FollowUpTooLong { size: field.len() })?;
+        Ok(self.encrypt_request(recipient, &ephemeral, &plaintext))
     }
 
     /// Encrypts a request that proves the address of `sender`.
@@ -99,7 +107,7 @@ impl<'a> RecordBuilder<'a> {
         &self,
         sender: NamedSender,
         recipient: &Address,
-        note: &Note,
+        note: &impl AsRef<NoteField>,
     ) -> Result<(Submission, ReplyKey), InputError> {
         let network = self.network;
         let log = self.select_log(&network.select_mailbox(recipient));
@@ -114,7 +122,7 @@ impl<'a> RecordBuilder<'a> {
             log,
             self.expiry_s,
             &ephemeral.get_point(),
-            note.0.as_bytes(),
+            note.as_ref().as_bytes(),
         )?;
         Ok(self.encrypt_request(recipient, &ephemeral, &plaintext))
     }
@@ -124,7 +132,7 @@ impl<'a> RecordBuilder<'a> {
         &self,
         capability: &ReplyCapability,
         sender: Option<&Address>,
-        note: &Note,
+        note: &impl AsRef<NoteField>,
     ) -> Result<(Submission, SessionKey), InputError> {
         if self.release_deadline_ms > capability.get_polling_window().end {
             return Err(InputError::ReplyTooLate);
@@ -135,7 +143,12 @@ impl<'a> RecordBuilder<'a> {
         );
         let log = self.select_log(&selector);
         let (record, session_key) = capability
-            .seal_reply(log, self.expiry_s, &note.to_plaintext(RecordKind::Reply), &mut rand::rng())
+            .seal_reply(
+                log,
+                self.expiry_s,
+                &create_plaintext(note.as_ref(), RecordKind::Reply),
+                &mut rand::rng(),
+            )
             .map_err(|_| InputError::NotARequest)?;
         Ok((Submission { log, record, work: None }, session_key))
     }
@@ -166,4 +179,8 @@ impl<'a> RecordBuilder<'a> {
         let layout = self.network.get_config().parameters.get_layout(period);
         LogId { period, mailbox: layout.get_mailbox(selector) }
     }
+}
+
+fn create_plaintext(note: &NoteField, kind: RecordKind) -> Plaintext {
+    Plaintext::new(kind, note.as_bytes()).expect("a note field fits in a record")
 }

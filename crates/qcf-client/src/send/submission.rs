@@ -2,7 +2,7 @@
 
 use qcf_protocol::{
     Network, Submission,
-    backup::{BackupKey, RequestBackup},
+    backup::{BackupKey, BackupNote, RequestBackup},
 };
 
 use super::{
@@ -18,7 +18,7 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(super) enum SendContent<'a> {
     /// With the key and the text of its backup, if it needs one.
-    Note(&'a CheckedDraft, Option<(&'a BackupKey, &'a str)>),
+    Note(&'a CheckedDraft, Option<(&'a BackupKey, &'a BackupNote)>),
     /// The backup of a request that has left without one.
     Backup(&'a BackupKey, &'a RequestBackup),
 }
@@ -68,7 +68,7 @@ impl SendContent<'_> {
             return None;
         };
         let (period, token) = (sealed.submission.log.period, sent.token.clone());
-        let mut backup = RequestBackup::new(request.id, period, &request.key, token, note.into());
+        let mut backup = RequestBackup::new(request.id, period, &request.key, token, note.clone());
         backup.is_accepted = true;
         Some(builder.create_backup(key, &backup))
     }
@@ -81,8 +81,10 @@ impl Transaction<'_> {
         draft: &Draft,
         checked_draft: &CheckedDraft,
     ) -> StorageResult<Option<BackupKey>> {
-        let is_reply = matches!(checked_draft, CheckedDraft::Reply { .. });
-        match checked_draft.get_recipient().filter(|_| !is_reply && !draft.is_named()) {
+        match checked_draft
+            .get_recipient()
+            .filter(|_| !checked_draft.is_reply() && !draft.is_named())
+        {
             Some(recipient) => self.derive_backup_key(recipient),
             None => Ok(None),
         }

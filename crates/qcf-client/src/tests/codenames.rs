@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, fs};
 use qcf_protocol::{ReadRequest, Request};
 
 use super::{
+    note_parts::create_long_text,
     pair::Pair,
     simulated_mixes::MixBehavior,
     simulation::Call,
@@ -23,7 +24,8 @@ async fn restore_user(pair: &Pair, codename: &Codename) -> (User, Vec<Digest>) {
 async fn restored_devices_continue_a_thread_without_repeating_a_point() {
     let pair = Pair::new();
     let (source, bob) = (User::new(&pair.simulation), &pair.bob);
-    let report = source.send_saved(&get_bob(), &"é".repeat(128)).await;
+    let text = "The auditor has left the company. ".to_owned() + &create_long_text(250);
+    let report = source.send_saved(&get_bob(), &text).await;
     let (id, codename) = (report.id.unwrap(), source.get_codename().await.unwrap());
     assert_eq!(
         (report.is_backed_up, source.reopen().get_codename().await.unwrap()),
@@ -43,7 +45,9 @@ async fn restored_devices_continue_a_thread_without_repeating_a_point() {
     let (device, ids) = restore_user(&pair, &codename).await;
     let _ = bob.reply(&ids[2], &create_note("go on")).await.unwrap();
     device.fetch_fresh().await;
-    let first_note = format!(">{}…", "é".repeat(82));
+    let first_note = list_thread_notes(&device, &id).remove(0);
+    let excerpt = first_note.strip_prefix('>').and_then(|it| it.strip_suffix('…')).unwrap();
+    assert!(excerpt.len() > 168 && text.starts_with(excerpt), "{excerpt}");
     assert_eq!(
         list_thread_notes(&device, &id),
         [&first_note, "who?", ">first", ">second", "go on"]

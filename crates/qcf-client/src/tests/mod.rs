@@ -16,6 +16,7 @@ mod kills;
 mod links;
 mod listing;
 mod mixes;
+mod note_parts;
 mod outbox;
 mod overload;
 mod page_queue;

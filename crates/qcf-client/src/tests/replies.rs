@@ -3,6 +3,7 @@
 use qcf_protocol::LogId;
 
 use super::{
+    note_parts::create_long_text,
     simulation::Simulation,
     user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
 };
@@ -67,8 +68,8 @@ async fn named_request_that_cannot_verify_is_not_sent() {
         InputError::NotRegistered
     );
     let error =
-        expect_input_error(bob.send_named(&get_ada(), &create_note(&"x".repeat(200))).await);
-    assert!(matches!(error, InputError::NamedNoteTooLong(_)));
+        expect_input_error(bob.send_named(&get_ada(), &create_note(&create_long_text(200))).await);
+    assert!(matches!(error, InputError::SeveralRecordsUnconfirmed(_)));
     assert!(simulation.take_calls().is_empty());
     simulation.advance_time(200 * DAY_MS);
     assert_eq!(

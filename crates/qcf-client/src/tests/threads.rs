@@ -1,10 +1,13 @@
 //! Follow-ups, and the thread that each side sees.
 
 use super::{
+    note_parts::create_long_text,
     pair::Pair,
     user::{DAY_MS, User, create_note, get_ada, get_bob},
 };
-use crate::{Digest, Error, InputError, Message, MessageKind, ThreadEntry, profile::SentRequest};
+use crate::{
+    Digest, Error, InputError, Message, MessageKind, Note, ThreadEntry, profile::SentRequest,
+};
 
 /// Marks each sent note with `>`.
 pub fn list_thread_notes(user: &User, id: &Digest) -> Vec<String> {
@@ -52,15 +55,16 @@ async fn both_sides_see_one_thread_that_outlasts_the_first_request() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn follow_up_has_240_bytes_and_needs_its_request_but_not_its_reply() {
+async fn follow_up_has_less_room_and_needs_its_request_but_not_its_reply() {
     let Pair { simulation, ada, bob } = Pair::new();
     let id = ada.send_named(&get_bob(), &create_note("named")).await.unwrap().id.unwrap();
     bob.fetch_fresh().await;
     let replies =
         [exchange_note(&bob, &id, "a", &ada).await, exchange_note(&bob, &id, "b", &ada).await];
     simulation.take_calls();
-    let result = ada.reply(&replies[0].id, &create_note(&"x".repeat(241))).await;
-    assert!(matches!(result, Err(Error::Input(InputError::FollowUpTooLong { size: 241 }))));
+    let full_note = (241..).map_while(|length| Note::new(create_long_text(length)).ok()).last();
+    let result = ada.reply(&replies[0].id, &full_note.unwrap()).await;
+    assert!(matches!(result, Err(Error::Input(InputError::SeveralRecordsUnconfirmed(_)))));
     assert!(simulation.take_calls().is_empty());
 
     let follow_up = exchange_note(&ada, &replies[0].id, &"x".repeat(240), &bob).await;

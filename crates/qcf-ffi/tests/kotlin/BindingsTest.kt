@@ -37,7 +37,7 @@ fun main(arguments: Array<String>) = runBlocking {
         checkEqual(sent.id, verifyReceipt(networkToml, sent.receipt!!.encoded).id)
         checkEqual(listOf(sent.id), source.listOutbox().map { it.id })
         checkThrows<QcfException.InvalidReceipt> { verifyReceipt(networkToml, ByteArray(10)) }
-        checkThrows<QcfException.InvalidInput> { source.send(ADDRESS, "x".repeat(257)) }
+        checkThrows<QcfException.InvalidInput> { source.send(ADDRESS, "x".repeat(6000)) }
         checkThrows<CharacterCodingException> { source.send(ADDRESS, "a\uD83D") }
 
         val lastProgress = AtomicReference<FetchProgress>()

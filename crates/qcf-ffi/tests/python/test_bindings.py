@@ -390,6 +390,23 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
                 await send
             self.assertEqual(len(await source.list_drafts()), index + 1)
 
+    async def test_long_note_needs_a_confirmation_and_stays_a_draft(self) -> None:
+        source = await self.open_client("source")
+        recipient = qcf.Recipient.ADDRESS("ed@news.example", False)
+        draft = qcf.create_draft(recipient, "é" * 700)
+        size = await source.measure_draft(draft)
+        self.assertEqual(
+            (size.character_count, size.record_count, size.excess_count), (700, 2, 60)
+        )
+        self.assertIn("watches your connection", size.warning or "")
+        for _ in range(2):
+            with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "700 characters"):
+                await source.send("ed@news.example", draft.note)
+        (kept,) = await source.list_drafts()
+        self.assertEqual(kept.note, draft.note)
+        sent = await source.send_draft(kept, allows_several_records=True)
+        self.assertEqual((sent.outcome, sent.record_count), (qcf.Outcome.SAVED, 2))
+
     async def test_receipt_of_an_accepted_request_is_collected_later(self) -> None:
         source, recorder = await self.open_client("source"), SendRecorder()
         self.assertIn("too short", source.get_privacy_warning() or "")
@@ -517,8 +534,8 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         self.assertIn("gmail.com", client.find_address_hint("ada@gmial.com") or "")
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "socks5_proxy"):
             await self.open_client("source", proxy="9050")
-        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "257 bytes"):
-            await client.send("ada@news.example", "x" * 257)
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "6000 characters"):
+            await client.send("ada@news.example", "x" * 6000)
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "invalid address"):
             await client.send("no address", "")
         with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "no mailbox"):

@@ -42,11 +42,10 @@ pub enum NoteTooLong {
 }
 
 impl NamedSender<'_> {
-    /// Checks that a note of `size` bytes fits beside the proof.
-    pub fn check_note_size(&self, size: usize) -> Result<(), NoteTooLong> {
+    /// Returns the bytes that the proof leaves for the note.
+    pub fn get_note_field_size(&self) -> Result<usize, NoteTooLong> {
         let proof_size = self.encode_proof(&ed25519::Signature([0; 64])).len();
-        let limit = MAX_NOTE_SIZE.checked_sub(proof_size).ok_or(NoteTooLong::Address)?;
-        if size > limit { Err(NoteTooLong::Note { size, limit }) } else { Ok(()) }
+        MAX_NOTE_SIZE.checked_sub(proof_size).ok_or(NoteTooLong::Address)
     }
 
     /// Returns the plaintext of the record to `recipient` in `log` with `expiry_s`, whose U is `point`.
@@ -59,7 +58,10 @@ impl NamedSender<'_> {
         point: &G1Bytes,
         note: &[u8],
     ) -> Result<Plaintext, NoteTooLong> {
-        self.check_note_size(note.len())?;
+        let (size, limit) = (note.len(), self.get_note_field_size()?);
+        if size > limit {
+            return Err(NoteTooLong::Note { size, limit });
+        }
         let statement = hash_statement(network, self.address, recipient, log, point, note);
         let proof =
             self.encode_proof(&self.device_key.sign(DATED_SIGNATURE_LABEL, &(statement, expiry_s)));

@@ -6,6 +6,7 @@ mod envelopes;
 mod merkle;
 mod messages;
 mod network;
+mod notes;
 mod read;
 mod receipts;
 mod records;

@@ -191,7 +191,9 @@ impl App {
     /// Fails with the reason if `draft` stays unsent.
     async fn send_draft(self: &Arc<Self>, draft: &Draft) -> Result<(), Feedback> {
         let (app, id) = (self.clone(), draft.id);
-        let options = SendOptions::default().with_expected_version(draft.get_version());
+        // The writer has confirmed the doubts of this text, which include its records.
+        let options = SendOptions::default().with_several_records();
+        let options = options.with_expected_version(draft.get_version());
         let options = options.with_progress(move |progress| {
             app.drafts.progress_by_id.lock().insert(id, progress);
         });

@@ -7,6 +7,7 @@ const STATUS_SERVER_ERROR = 500;
 
 const form = document.getElementById("editor");
 const { draft_id: draftId, version } = form.elements;
+const counter = document.getElementById("size");
 let savedText = encodeText();
 let lastSave = Promise.resolve();
 let autosaveTimer;
@@ -48,6 +49,11 @@ async function postDraft() {
     document.getElementById("moved").textContent = await response.text();
     showProblem("moved", true);
   }
+  if (response.headers.has("qcf-note-size")) {
+    counter.textContent = response.headers.get("qcf-note-size");
+    counter.className = response.headers.get("qcf-note-tone");
+    showCharacterCount();
+  }
   const isSaved = response.ok || response.status === STATUS_CONFLICT;
   if (isSaved && text !== savedText) document.getElementById("invalid")?.classList.add("outdated");
   if (isSaved) savedText = text;
@@ -64,18 +70,14 @@ function showProblem(id, isShown) {
   document.getElementById(id).hidden = !isShown;
 }
 
-function showRemainingSize() {
-  const label = document.getElementById("size");
-  const size = new TextEncoder().encode(form.elements.note.value).length;
-  const { maxSize } = (form.elements.is_named?.checked ? form.elements.is_named : label).dataset;
-  const remainingSize = maxSize - size;
-  label.textContent = remainingSize < 0 ? `${-remainingSize} too many.` : `${remainingSize} left.`;
-  label.classList.toggle("danger", remainingSize < 0);
+// Only `qcf ui` can compress the note, so the rest of the counter follows with the next save.
+function showCharacterCount() {
+  const count = [...form.elements.note.value].length;
+  counter.textContent = counter.textContent.replace(/^\d+ \w+/, `${count} character${count === 1 ? "" : "s"}`);
 }
 
-showRemainingSize();
 form.addEventListener("input", () => {
-  showRemainingSize();
+  showCharacterCount();
   clearTimeout(autosaveTimer);
   autosaveTimer = setTimeout(saveDraft, AUTOSAVE_DELAY_MS);
 });

@@ -464,6 +464,20 @@ def check_leaving_or_another_form_cancels_the_click(browser: Browser) -> None:
             page.close()
 
 
+def check_counter_follows_the_note(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_tab(browser, url + "write")
+        counter = page.locator("#size")
+        for note, expected in (
+            ("é📎", "2 characters, in one record."),
+            ("é" * 700, "700 characters, in 2 records"),
+            ("é" * 2600, "2600 characters, which is too long. Cut about 40."),
+        ):
+            page.locator("#note").fill(note)
+            expect(counter).to_contain_text(expected)
+        expect(counter).to_have_class("danger")
+
+
 def main() -> None:
     chromium_path = shutil.which("chromium")
     assert chromium_path, "chromium is not on PATH"

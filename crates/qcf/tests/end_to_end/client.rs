@@ -264,7 +264,7 @@ fn bad_input_is_named() {
     let cluster = TestCluster::launch(4);
     let client = cluster.create_client("source");
     client.run(&["send", "no-at-sign", "--note", "x"]).expect_error(2, "invalid address");
-    client.run(&["send", ADA, "--note", &"é".repeat(129)]).expect_error(2, "258 bytes");
+    client.run(&["send", ADA, "--note", &"é".repeat(2561)]).expect_error(2, "2561 characters");
     client
         .build_command(&["send", ADA])
         .with_stdin(b"\xff\xfe")
@@ -286,7 +286,7 @@ fn bad_input_is_named() {
     client.run(&["delete", "xyz"]).expect_error(2, "hexadecimal");
     assert_eq!(client.run(&["outbox"]).expect_json(0)["entries"], json!([]));
 
-    let (writer, long_note) = (cluster.create_client("writer"), "x".repeat(257));
+    let (writer, long_note) = (cluster.create_client("writer"), "x".repeat(5121));
     writer.run(&["send", ADA, "--note", &long_note]).expect_error(2, "kept as a draft");
     let send = writer.build_command(&["send", ADA]).with_stdin(long_note.as_bytes());
     send.run_json().expect_error(2, "kept as a draft");

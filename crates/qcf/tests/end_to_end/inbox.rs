@@ -2,10 +2,12 @@
 
 use std::io::Write;
 
+use qcf_client::{Draft, Recipient};
 use serde_json::{Value, json};
 
 use crate::{
     harness::{TestClient, TestCluster, wait_until},
+    notes::create_text,
     terminal::Terminal,
     ui::TestUi,
 };
@@ -126,7 +128,13 @@ fn follow_up_says_which_device_has_sent_the_reply_that_it_answers() {
             send_reply(device, &request_id, note)
         });
     source.fetch_notes();
-    let notes = ["Yes".to_owned(), "y".repeat(236), "y".repeat(240)];
+    let (client, reply_id) = (source.open_client(), laptop_reply_id.parse().unwrap());
+    let fits_one_record = |note: &String| {
+        let draft = Draft::new(Recipient::SenderOf { request_id: reply_id }, note);
+        client.get_profile().measure_draft(&draft).unwrap().record_count == Some(1)
+    };
+    let full_note = (400..).map(create_text).take_while(fits_one_record).last().unwrap();
+    let notes = ["Yes".to_owned(), "y".repeat(240), full_note];
     let ids = notes.each_ref().map(|note| send_reply(&source, &laptop_reply_id, note));
 
     for (device, answer, reply_id) in

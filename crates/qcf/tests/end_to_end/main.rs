@@ -27,6 +27,7 @@ mod links;
 #[cfg(target_os = "linux")]
 mod listing;
 mod mixes;
+mod notes;
 mod operations;
 mod outage;
 #[cfg(target_os = "linux")]

@@ -12,6 +12,7 @@ use qcf_client::Profile;
 use serde_json::json;
 
 use crate::harness::{SlowProxy, TestClient, TestCluster, wait_until};
+use crate::notes::create_text;
 
 const REPORTER: &str = "ada@news.example";
 
@@ -88,7 +89,7 @@ impl TestUi {
 
     /// Posts `form` to the Write page, and returns the first page that does not refresh itself.
     #[track_caller]
-    fn submit_draft(&self, form: &str) -> Response {
+    pub fn submit_draft(&self, form: &str) -> Response {
         let response = self.post("write", form);
         response.expect(303, "location: ");
         let (mut location, mut page) = self.follow_redirects(response);
@@ -113,7 +114,7 @@ impl Drop for TestUi {
 
 impl Response {
     #[track_caller]
-    fn find_between(&self, prefix: &str, suffix: &str) -> &str {
+    pub fn find_between(&self, prefix: &str, suffix: &str) -> &str {
         let (_, rest) = self.text.split_once(prefix).expect(&self.text);
         rest.split_once(suffix).unwrap().0
     }
@@ -162,7 +163,7 @@ fn bad_input_is_named_and_keeps_the_draft() {
     let cluster = TestCluster::launch(4);
     let ui = TestUi::launch(&cluster.create_client("source"));
     let submit_note = |note: &str| ui.submit_draft(&format!("address={REPORTER}&note={note}"));
-    submit_note(&"x".repeat(257)).expect(200, "257 bytes");
+    submit_note(&"x".repeat(5121)).expect(200, "it has 5121 characters, so cut about 1");
     let long_note = "y".repeat(66_000);
     submit_note(&long_note).expect(200, &format!(">\n{long_note}</textarea>"));
     let truncated = submit_note(&format!("start{}", "z".repeat(6_000_000)));
@@ -420,11 +421,10 @@ fn repeated_and_outdated_forms_and_a_changed_profile_get_true_labels() {
 
     let id = "1".repeat(64);
     let form = format!("draft_id={id}&address={REPORTER}&is_named=true&note=");
-    let page = ui.submit_draft(&format!("{form}{}", "x".repeat(200)));
-    let max_size = page.find_between("checked data-max-size=\"", "\"");
-    page.expect(200, &format!(" {max_size} at most"));
+    let page = ui.submit_draft(&format!("{form}{}", create_text(1800)));
+    page.expect(200, "it has 1800 characters");
     ui.post("autosave", &format!("{form}short")).expect(204, "");
-    assert!(!ui.get(&format!("write?draft={id}")).text.contains("200 bytes"));
+    assert!(!ui.get(&format!("write?draft={id}")).text.contains("1800 characters"));
 
     qcf::cluster::kill_processes(&cluster.list_relays()).unwrap();
     ui.get("servers").expect(200, "This device cannot reach the network");
@@ -664,6 +664,7 @@ fn no_tab_loses_text_or_a_click_in_chromium() {
         "slow_click_cancels_the_send",
         "no_text_reaches_a_later_listener",
         "wipe_names_the_running_send",
+        "counter_follows_the_note",
     ];
     run_tab_checks(&cluster.create_client("source"), &names);
 }

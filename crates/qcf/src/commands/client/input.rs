@@ -7,8 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use qcf_client::{Address, Codename, CodenameError};
-use qcf_protocol::constants::MAX_NOTE_SIZE;
+use qcf_client::{Address, Codename, CodenameError, NoteSize};
 use zeroize::Zeroizing;
 
 use super::context::parse_address;
@@ -130,9 +129,8 @@ fn prompt_codename() -> anyhow::Result<Zeroizing<String>> {
 /// Reads standard input without the final line break that an editor or `echo` adds.
 pub fn read_note_text(max_size: usize) -> io::Result<Zeroizing<String>> {
     if io::stdin().is_terminal() {
-        let prompt = format!(
-            "Type the note ({MAX_NOTE_SIZE} bytes at most), then Ctrl-D on an empty line.\n"
-        );
+        let prompt =
+            format!("{}\nType the note, then Ctrl-D on an empty line.\n", NoteSize::LIMIT_TEXT);
         return read_answer(&prompt, PromptKind::Text);
     }
     let text = qcf_io::files::read_text(io::stdin().lock(), max_size)?;

@@ -16,7 +16,6 @@ use qcf_client::{
         NO_RECEIPT_TEXT, describe_accepted, describe_codename, describe_outcome, describe_refusal,
     },
 };
-use qcf_protocol::constants::MAX_NOTE_SIZE;
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -53,7 +52,7 @@ pub struct SendArguments {
     #[arg(long, requires = "draft")]
     edit: bool,
     /// Sign the note with this profile's address, which the recipient can then prove to anyone; the
-    /// note must be shorter
+    /// proof takes most of one record
     #[arg(long)]
     named: bool,
     /// Send the draft of a named request without this profile's address
@@ -76,7 +75,7 @@ pub struct ReplyArguments {
 
 #[derive(Args)]
 struct CommonArguments {
-    /// At most 256 bytes [default: standard input, which other users of this machine cannot see]
+    /// About 500 characters of English in one record, and up to four records [default: standard input, which other users of this machine cannot see]
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     note: Option<String>,
     /// Write the receipt to FILE
@@ -85,8 +84,8 @@ struct CommonArguments {
     /// Exit with code 4 once the network has accepted the note; `qcf outbox` collects the receipt later
     #[arg(long)]
     no_wait: bool,
-    /// Send without asking, although the address looks mistyped, the note is empty, or an earlier send
-    /// of it may have arrived
+    /// Send without asking, although the address looks mistyped, the note is empty or takes several
+    /// records, or an earlier send of it may have arrived
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
@@ -418,7 +417,8 @@ fn print_codename(words: &str, format: Format, network: &Network) -> io::Result<
 /// The progress line stays until the result is dropped.
 fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
     let progress = Progress::start("storing the draft");
-    let options = SendOptions::default().with_progress(move |step| {
+    // `confirm_draft` has asked about several records.
+    let options = SendOptions::default().with_several_records().with_progress(move |step| {
         progress.set_message(&step.to_string());
         if let SendProgress::Accepted { receipt_due_ms, is_agreed, .. } = step
             && is_waiting
@@ -446,8 +446,7 @@ fn describe_collection_time(is_agreed: bool) -> &'static str {
 
 fn read_note() -> Result<Zeroizing<String>, CommandError> {
     let text = read_note_text(MAX_INPUT_SIZE);
-    text.with_context(|| format!("invalid note (the limit is {MAX_NOTE_SIZE} bytes of UTF-8)"))
-        .or_bad_input()
+    text.context("invalid note").or_bad_input()
 }
 
 /// `codename` is that of a temporary profile, which keeps no draft and no outbox.
@@ -540,6 +539,7 @@ fn create_report(
         "period": report.log.map(|log| log.period),
         "mailbox": report.log.map(|log| log.mailbox),
         "is_accepted": report.is_accepted,
+        "record_count": report.record_count,
         "is_backed_up": report.is_backed_up,
         "codename": codename,
         "receipt_due_ms": report.receipt_due_ms,

@@ -7,9 +7,9 @@ use axum::{
 };
 use maud::{Markup, html};
 use qcf_client::{
-    Address, Digest, Draft, DraftStatus, Message, Recipient, explanation::SAVED_COPY_TEXT,
+    Address, Digest, Draft, DraftStatus, Message, MessageKind, NoteSize, Recipient,
+    explanation::SAVED_COPY_TEXT,
 };
-use qcf_protocol::{constants::MAX_NOTE_SIZE, thread::MAX_FOLLOW_UP_NOTE_SIZE};
 use serde::Deserialize;
 
 use super::{
@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// The characters of a draft that its entry in the list shows.
-const PREVIEW_LENGTH: usize = MAX_NOTE_SIZE;
+const PREVIEW_LENGTH: usize = 256;
 
 #[derive(Deserialize)]
 pub struct DraftQuery {
@@ -73,10 +73,11 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
     app.render_page(Section::Write, content).await
 }
 
-/// The headers name the draft that has stored the text, and the body says why that is a new one.
+/// The headers name the draft that has stored the text, and have its counter. The body says why the draft is
+/// a new one.
 pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
     let post = parse_post(&form);
-    let version = post.draft.get_version();
+    let (draft, version) = (post.draft.clone(), post.draft.get_version());
     let Some((id, conflict)) = app.autosave_draft(post).await? else {
         return Ok(StatusCode::CONFLICT.into_response());
     };
@@ -86,7 +87,11 @@ pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
         None => StatusCode::NO_CONTENT,
     };
     let headers = [("qcf-draft-id", id.to_string()), ("qcf-draft-version", version.to_string())];
-    Ok((status, headers, conflict.unwrap_or_default()).into_response())
+    // The text is saved, so an error must not say otherwise.
+    let counter = measure_draft(&app, draft).await.ok().map(|size| {
+        [("qcf-note-size", size.to_string()), ("qcf-note-tone", get_counter_tone(size).to_owned())]
+    });
+    Ok((status, headers, counter, conflict.unwrap_or_default()).into_response())
 }
 
 pub async fn send_form(app: AppState, form: PostedForm) -> Response {
@@ -137,7 +142,11 @@ pub async fn render_reply_form(
     drafts.retain(|(draft, _)| draft.recipient == recipient);
     if is_unanswerable {
         return Ok(html! {
-            p.hint { "You can send no follow-up to this reply, because this device no longer has the request that it answers." }
+            @if let MessageKind::Request { .. } = message.kind {
+                p.hint { "You cannot reply to this request, because its last part is missing." }
+            } @else {
+                p.hint { "You can send no follow-up to this reply, because this device no longer has the request that it answers." }
+            }
             (render_draft_list("Being sent", &filter_drafts(&drafts, true)))
             (render_draft_list("Drafts that were not sent", &filter_drafts(&drafts, false)))
         });
@@ -155,23 +164,23 @@ pub async fn render_reply_form(
     drafts.retain(|(other, _)| other.id != draft.id);
     Ok(html! {
         (render_feedback(app, draft.id).await?)
-        (render_form(app, &draft, None, Some(message)))
+        (render_form(app, &draft, None, Some(message)).await?)
         (render_draft_list("Being sent", &sending_drafts))
         (render_draft_list("Other drafts that were not sent", &filter_drafts(&drafts, false)))
     })
 }
 
-/// Renders the form of `draft`. A request can prove the address of `sender`, if its note has at most
-/// that many bytes. A reply is to `answered`.
-fn render_form(
+/// Renders the form of `draft`. A request can prove the address `sender`. A reply is to `answered`.
+async fn render_form(
     app: &AppState,
     draft: &Draft,
-    sender: Option<&(Address, usize)>,
+    sender: Option<&Address>,
     answered: Option<&Message>,
-) -> Markup {
+) -> Result<Markup, PageError> {
+    let size = measure_draft(app, draft.clone()).await?;
     let feedback = app.drafts.get_feedback(&draft.id);
     let is_follow_up = answered.is_some_and(|message| message.get_request_id().is_some());
-    html! {
+    Ok(html! {
         @if let Some(warning) = app.client.get_privacy_warning() {
             p.banner.caution role="note" { "Warning: " (warning) "." }
         }
@@ -186,17 +195,16 @@ fn render_form(
                     label for="address" { "To" }
                     input #address type="text" inputmode="email" name="address" value=(address) required
                         spellcheck="false" autocapitalize="none" placeholder="name@example.org";
-                    (render_note_field("Note", &draft.note, MAX_NOTE_SIZE))
-                    @if let Some((own_address, max_size)) = sender { (render_name_choice(own_address, *max_size, *is_named)) }
+                    (render_note_field("Note", &draft.note, size))
+                    @if let Some(own_address) = sender { (render_name_choice(own_address, *is_named)) }
                     button { "Send" }
                 }
                 Recipient::SenderOf { request_id } => {
                     input type="hidden" name="request_id" value=(request_id);
+                    (render_note_field("Your reply", &draft.note, size))
                     @if is_follow_up {
-                        (render_note_field("Your reply", &draft.note, MAX_FOLLOW_UP_NOTE_SIZE))
                         p.hint { "If the recipient has kept one of your earlier notes, she sees that this comes from the same source. Otherwise it appears as a new anonymous request. She learns nothing else about you." }
                     } @else {
-                        (render_note_field("Your reply", &draft.note, MAX_NOTE_SIZE))
                         p.hint { "A reply tells the sender that you read this address, and gives you both the same session key." }
                     }
                     button { "Send reply" }
@@ -215,7 +223,11 @@ fn render_form(
             p.banner.caution #moved role="alert" hidden {}
             script src="editor.js" {}
         }
-    }
+    })
+}
+
+async fn measure_draft(app: &AppState, draft: Draft) -> Result<NoteSize, PageError> {
+    app.use_profile(move |profile| Ok(profile.measure_draft(&draft)?)).await
 }
 
 pub fn redirect_to_draft(draft_id: &Digest) -> Response {
@@ -246,15 +258,13 @@ fn parse_draft(form: &PostedForm) -> Draft {
 
 async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageError> {
     let Recipient::SenderOf { request_id } = draft.recipient else {
-        let read_state = app.use_profile(|profile| {
-            let sender = profile.get_address()?.zip(profile.get_max_named_note_size()?);
-            Ok((sender, profile.has_codename()?))
-        });
+        let read_state =
+            app.use_profile(|profile| Ok((profile.get_address()?, profile.has_codename()?)));
         let (sender, has_codename) = read_state.await?;
         return Ok(html! {
             .heading { h1 { "Write" } }
             p.status { "The servers cannot read the note, and see only a mailbox that the recipient shares with others. You learn that the recipient uses qcf only if they reply." }
-            (render_form(app, draft, sender.as_ref(), None))
+            (render_form(app, draft, sender.as_ref(), None).await?)
             @if has_codename { p.hint { "This profile has a codename, which you created or restored. Whoever knows its words can read every anonymous request that you send from here, and its replies." } }
         });
     };
@@ -266,7 +276,7 @@ async fn render_editor(app: &AppState, draft: &Draft) -> Result<Markup, PageErro
         } @else {
             p.status { "The message that this answers has been deleted, so it can no longer be answered. Your text is below." }
         }
-        (render_form(app, draft, None, request.as_ref()))
+        (render_form(app, draft, None, request.as_ref()).await?)
     })
 }
 
@@ -304,22 +314,30 @@ async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, Pag
     })
 }
 
-fn render_note_field(label: &str, note: &str, max_size: usize) -> Markup {
+fn render_note_field(label: &str, note: &str, size: NoteSize) -> Markup {
     html! {
         label for="note" { (label) }
         // A browser drops the first line break of a text area. Some spell checkers upload the text.
         textarea #note name="note" rows="5" dir="auto" spellcheck="false" { "\n" (note) }
-        p.hint { "At most " (max_size) " bytes: about 40 words of English. " span #size data-max-size=(max_size) {} }
+        p.hint { span #size class=(get_counter_tone(size)) { (size) } " " (NoteSize::LIMIT_TEXT) }
     }
 }
 
-fn render_name_choice(own_address: &Address, max_size: usize, is_named: bool) -> Markup {
+fn get_counter_tone(size: NoteSize) -> &'static str {
+    match size.record_count {
+        Some(1) => "neutral",
+        Some(_) => "caution",
+        None => "danger",
+    }
+}
+
+fn render_name_choice(own_address: &Address, is_named: bool) -> Markup {
     html! {
         label.choice {
-            input type="checkbox" name="is_named" value="true" checked[is_named] data-max-size=(max_size);
+            input type="checkbox" name="is_named" value="true" checked[is_named];
             span {
                 "Prove that this is from " (render_address(own_address))
-                small { (NAMED_REQUEST_WARNING) " The note then holds " (max_size) " bytes. Without this, the request is anonymous." }
+                small { (NAMED_REQUEST_WARNING) " The proof takes most of one record. Without this, the request is anonymous." }
             }
         }
     }
