@@ -23,7 +23,11 @@ and are provably empty, so a reader steps over them without a warning.
 **One time closes everything.** The delivery time is the header's time, or the expiry of the oldest unfinished batch if that is earlier. A reader uses it wherever she used the time to conclude
 that nothing more can come: the close of a period, the end of a polling window, and the skipping of records that had expired before her last check. A flag for each open period would have covered only the first.
 
-**The bound.** One outage needs 6 extended periods at most, and more than 6 delete the oldest. The largest header then has 1,098 bytes at most, so the peers' limit rose from 512 to 1,152.
+**The bound.** One outage needs 6 extended periods at most, and more than 6 delete the oldest. The largest header then has 882 bytes, so the peers' limit rose from 512 to 896, and a checkpoint still fits the 1 KiB of a message's framing.
+
+**The summary.** The heads of three periods of 2^15 mailboxes nearly fill a peer message, and a larger message fails an assertion in its sender. So after an outage, any peer's query for a summary
+would have ended the server. A summary now omits its oldest tables until it fits, and the asker fetches those by their roots. They have stopped growing, so any peer can supply them. A limit on the extended
+logs would have needed no new query, but would have lost requests on the largest networks. Sending every table separately would have made a server keep one state for each asker.
 
 **Wrong guesses.** The first rule retained a period from its close only. It lost a request that was saved two hours before a period's end if the outage began two hours after it and lasted a month.
 

@@ -26,7 +26,7 @@ pub struct Summary {
     pub checkpoint: Checkpoint,
     #[borsh(deserialize_with = "read_limited::<_, _, MAX_CONTROL_SIZE>")]
     control: Control,
-    /// The heads of each table, by mailbox.
+    /// The heads of each table, by mailbox. A list is empty if a peer has [omitted](Self::omit_heads) it.
     #[borsh(deserialize_with = "read_list::<_, _, MAX_TABLE_COUNT>")]
     heads: Vec<Vec<Head>>,
 }
@@ -34,10 +34,7 @@ pub struct Summary {
 impl Summary {
     /// `checkpoint` certifies the last block of `ledger`.
     pub fn new(checkpoint: &Checkpoint, ledger: &Ledger) -> Self {
-        let heads = ledger
-            .periods
-            .iter()
-            .map(|state| state.mailboxes.iter().map(|mailbox| mailbox.head).collect());
+        let heads = ledger.periods.iter().map(|state| state.list_heads());
         Self {
             checkpoint: checkpoint.clone(),
             control: ledger.control.clone(),
@@ -47,20 +44,47 @@ impl Summary {
 
     /// Verifies the certificate, and that its header commits to everything else.
     pub fn verify(&self, network: &Network) -> Result<(), VerifyError> {
+        self.verify_partial(network)?;
+        let table_count = self.heads.iter().filter(|heads| !heads.is_empty()).count();
+        require_equal(Field::PeriodRootCount, table_count, self.heads.len())
+    }
+
+    /// Like [`Self::verify`], but accepts omitted heads.
+    pub fn verify_partial(&self, network: &Network) -> Result<(), VerifyError> {
         let header = &self.checkpoint.header;
         self.checkpoint.clone().verify(network)?;
         require_digest(Field::ControlDigest, self.control.compute_digest(), header.control_digest)?;
-        let roots = self
-            .heads
-            .iter()
-            .map(|heads| compute_root(&heads.iter().map(Head::hash_leaf).collect::<Vec<_>>()));
-        let expected_roots = Vec::from_iter(
-            header.period_roots.iter().chain(self.list_mixing_tables().map(|(_, root)| root)),
-        );
-        require_equal(Field::PeriodRootCount, self.heads.len(), expected_roots.len())?;
-        roots
-            .zip(expected_roots)
-            .try_for_each(|(root, &expected)| require_digest(Field::PeriodRoot, root, expected))
+        require_equal(Field::PeriodRootCount, self.heads.len(), self.list_roots().count())?;
+        let mut tables = self.heads.iter().zip(self.list_roots());
+        tables.try_for_each(|(heads, root)| match heads.is_empty() {
+            true => Ok(()),
+            false => require_digest(Field::PeriodRoot, compute_table_root(heads), root),
+        })
+    }
+
+    /// Omits the heads of the oldest tables until the encoding has `max_size` bytes at most. Those tables
+    /// have stopped growing, so any peer can supply them later.
+    pub fn omit_heads(&mut self, max_size: usize) {
+        let mut size = borsh::object_length(self).expect("a summary has a size");
+        for heads in &mut self.heads {
+            if size > max_size {
+                size -= std::mem::take(heads).len() * size_of::<Head>();
+            }
+        }
+    }
+
+    /// Returns the root of each table whose heads are omitted.
+    pub fn list_omitted_roots(&self) -> Vec<Digest> {
+        let tables = self.heads.iter().zip(self.list_roots());
+        tables.filter(|(heads, _)| heads.is_empty()).map(|(_, root)| root).collect()
+    }
+
+    /// Fills in each table whose root is that of `heads`.
+    pub fn insert_heads(&mut self, heads: &[Head]) {
+        let (root, roots) = (compute_table_root(heads), Vec::from_iter(self.list_roots()));
+        for (table, _) in self.heads.iter_mut().zip(roots).filter(|(_, it)| *it == root) {
+            *table = heads.to_vec();
+        }
     }
 
     pub fn list_heads<'a>(
@@ -118,6 +142,11 @@ impl Summary {
         periods.chain(self.list_mixing_tables().map(|(&table, _)| table))
     }
 
+    fn list_roots(&self) -> impl Iterator<Item = Digest> {
+        let mixing_roots = self.list_mixing_tables().map(|(_, root)| root);
+        self.checkpoint.header.period_roots.iter().chain(mixing_roots).copied()
+    }
+
     fn list_mixing_tables(&self) -> impl Iterator<Item = (&u32, &Digest)> {
         self.control.mixing.iter().flat_map(|mixing| &mixing.tables)
     }
@@ -162,7 +191,22 @@ impl Summary {
     }
 }
 
+fn compute_table_root(heads: &[Head]) -> Digest {
+    compute_root(&Vec::from_iter(heads.iter().map(Head::hash_leaf)))
+}
+
+impl PeriodState {
+    fn list_heads(&self) -> Vec<Head> {
+        self.mailboxes.iter().map(|mailbox| mailbox.head).collect()
+    }
+}
+
 impl Ledger {
+    /// Returns the heads of a table with `root`.
+    pub fn find_heads(&self, root: &Digest) -> Option<Vec<Head>> {
+        Some(self.periods.iter().find(|state| state.table.get_root() == *root)?.list_heads())
+    }
+
     /// Returns the frontiers of all logs, concatenated in the order of `Summary::list_heads`.
     pub fn list_peaks(&self) -> Vec<Digest> {
         let mailboxes = self.periods.iter().flat_map(|state| &state.mailboxes);

@@ -151,6 +151,28 @@ fn transfers_the_largest_summary() {
 }
 
 #[test]
+fn transfers_extended_periods_whose_heads_exceed_one_message_although_a_peer_forges_them() {
+    let setup = Setup { has_server_mixing: true, ..Setup::for_real_clients(4) };
+    Setup { mailbox_bits: MAX_MAILBOX_BITS, ..setup }.run(async |cluster| {
+        for _ in 0..2 {
+            cluster.run_for(2000).await;
+            cluster.skip_time(3 * cluster.setup.period_ms + 3_600_000);
+        }
+        preload_records(cluster, 0).await;
+        assert_eq!(cluster.history.headers[&cluster.get_height()].get_extended_tables(), [0, 2, 3]);
+        alter_answers(cluster, |sender, mut answer| {
+            if let (1, QueryResponse::Heads(heads)) = (sender, &mut answer) {
+                heads[0].length += 1;
+            }
+            Some(answer)
+        });
+        wipe_server(cluster, 0).await;
+        cluster.check_convergence().await;
+        assert!(cluster.get_status(0).state_transfers_total > 0);
+    });
+}
+
+#[test]
 fn a_wiped_server_transfers_from_a_member_that_its_network_file_lacks() {
     Setup::new(4).run(async |cluster| {
         cluster.start_server(4).await;

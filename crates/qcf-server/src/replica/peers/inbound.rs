@@ -314,7 +314,7 @@ impl<E: Runtime> Replica<E> {
                 let input = MixerInput::Part(PartQuery { peer, id, digest, offset });
                 return Ok(self.pass_to_mixer(peer, id, kind, input));
             }
-            Query::Summary | Query::Pages(_) | Query::Extent { .. } => {
+            Query::Summary | Query::Heads { .. } | Query::Pages(_) | Query::Extent { .. } => {
                 let (peers, replica) = (self.peers.clone(), self.handle.clone());
                 return Ok(Dispatch::Run(Job::Read { id, query, peer, peers, replica }));
             }

@@ -17,7 +17,7 @@ use super::{
         PendingMessage, ProposalMessage, Query, QueryKind, QueryResponse, RecoveryMessage,
         decode_message,
     },
-    responder::{create_summary, read_extent, read_pages},
+    responder::{create_summary, list_heads, read_extent, read_pages},
 };
 use crate::replica::{ReplicaHandle, consensus::candidate::Candidate};
 
@@ -37,7 +37,7 @@ pub enum Job {
         sent_ms: u64,
         known_height: u64,
     },
-    /// Answers a query for pages, an extent or a summary.
+    /// Answers a query for pages, an extent heads or a summary.
     Read {
         id: u64,
         query: Query,
@@ -101,6 +101,9 @@ impl Job {
                     Query::Pages(requests) => read_pages(&replica.store, &requests)?,
                     Query::Extent { extent, length } => {
                         read_extent(&replica.store, extent, length)?
+                    }
+                    Query::Heads { root } => {
+                        replica.get_tip().and_then(|tip| list_heads(&tip, &root))
                     }
                     _ => replica.get_tip().map(|tip| create_summary(&tip)),
                 };

@@ -13,12 +13,15 @@ use bytes::Bytes;
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
 use qcf_crypto::{ed25519::Signature, multisig};
 use qcf_protocol::{
-    Block, Body, Change, Checkpoint, CompactTransition, Digest, Header, Page, PageRequest,
+    Block, Body, Change, Checkpoint, CompactTransition, Digest, Head, Header, Page, PageRequest,
     RecordGroup, Submission,
     attestation::Statement,
     change::readiness::Readiness,
     codec::{self, read_length, read_limited, read_list},
-    constants::{MAX_BLOCK_GROUP_COUNT, MAX_CHANGE_SIZE, MAX_SERVER_COUNT, PROTOCOL_VERSION},
+    constants::{
+        MAX_BLOCK_GROUP_COUNT, MAX_CHANGE_SIZE, MAX_MAILBOX_BITS, MAX_SERVER_COUNT,
+        PROTOCOL_VERSION,
+    },
     mixing::{MAX_BLOCK_TRANSACTION_COUNT, Transaction},
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
@@ -39,10 +42,12 @@ pub const MAX_PENDING_TRANSACTIONS_SIZE: usize = 400 << 10;
 /// The sum of all origins' quotas in any roster.
 pub const MAX_COMPACT_SUBMISSION_COUNT: usize = MAX_SERVER_COUNT;
 /// A header with the roots of three periods and two archives has 357 bytes. Six extended periods
-/// have 14 archives at most, which makes 1,098.
-pub const MAX_HEADER_SIZE: usize = 1152;
+/// add 8 archives at most, which makes 882.
+pub const MAX_HEADER_SIZE: usize = 896;
 /// The blocks in one response: more than a server keeps in memory.
 pub const MAX_RESPONSE_BLOCK_COUNT: usize = 128;
+/// The logs of the largest table.
+pub const MAX_HEAD_COUNT: usize = (1 << MAX_MAILBOX_BITS) + 1;
 const MAX_HELD_VOTE_COUNT: usize = 8;
 
 /// A leader's block, on `Channel::Proposals`.
@@ -113,6 +118,7 @@ pub enum QueryKind {
     Transactions,
     Mixing,
     Blob,
+    Heads,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -157,6 +163,10 @@ pub enum Query {
         digest: Digest,
         offset: u64,
     },
+    /// The heads of the table with this root, which a summary has omitted.
+    Heads {
+        root: Digest,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -178,6 +188,7 @@ pub enum QueryResponse {
     Mixing(Box<JobResult>),
     /// `None` if the peer does not hold the blob.
     Blob(Option<Vec<u8>>),
+    Heads(#[borsh(deserialize_with = "read_list::<_, _, MAX_HEAD_COUNT>")] Vec<Head>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -216,6 +227,7 @@ impl Query {
             Self::Transactions { .. } => QueryKind::Transactions,
             Self::Mixing(_) => QueryKind::Mixing,
             Self::Blob { .. } => QueryKind::Blob,
+            Self::Heads { .. } => QueryKind::Heads,
         }
     }
 }

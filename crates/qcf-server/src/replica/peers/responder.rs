@@ -15,7 +15,7 @@ use crate::replica::{
 };
 
 /// Leaves room for the response's tags and id.
-const MAX_BLOCKS_SIZE: usize = MAX_PEER_MESSAGE_SIZE - 1024;
+const MAX_CONTENT_SIZE: usize = MAX_PEER_MESSAGE_SIZE - 1024;
 
 /// Returns the block `digest` and its ancestors of the same epoch above `above_height`, as many as
 /// fit.
@@ -37,7 +37,7 @@ pub fn list_blocks(chain: &Chain, digest: &Digest, above_height: u64) -> Option<
         .take_while(|block| {
             costs::record_table_accesses(1 + block.body.count_records());
             total_size += borsh::object_length(block).expect("a block has a size");
-            total_size <= MAX_BLOCKS_SIZE
+            total_size <= MAX_CONTENT_SIZE
         });
     Some(QueryResponse::Blocks(blocks.cloned().collect()))
 }
@@ -62,7 +62,15 @@ fn select_items<T: Clone>(items: &[T], indexes: &[u32]) -> Option<Vec<T>> {
 
 pub fn create_summary(tip: &Tip) -> QueryResponse {
     costs::record_table_accesses(tip.ledger.count_logs());
-    QueryResponse::Summary(Box::new(tip.create_summary()))
+    let mut summary = tip.create_summary();
+    summary.omit_heads(MAX_CONTENT_SIZE);
+    QueryResponse::Summary(Box::new(summary))
+}
+
+pub fn list_heads(tip: &Tip, root: &Digest) -> Option<QueryResponse> {
+    let heads = tip.ledger.find_heads(root)?;
+    costs::record_table_accesses(heads.len());
+    Some(QueryResponse::Heads(heads))
 }
 
 /// Blocks on the disk.

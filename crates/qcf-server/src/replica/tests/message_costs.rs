@@ -194,6 +194,7 @@ impl Scenario<'_> {
             | MessageKind::CompactProposalWithChange
             | MessageKind::WholeProposal => {
                 let (leader, message, verdict) = self.create_proposal(kind);
+                self.senders.push(peer);
                 (peer, _verdict) = (leader, Some(verdict));
                 (Channel::Proposals, encode_message(&message))
             }
@@ -368,6 +369,7 @@ impl Scenario<'_> {
                 Query::Transactions { digest, indexes }
             }
             QueryKind::Summary => Query::Summary,
+            QueryKind::Heads => Query::Heads { root: self.committed.block.header.period_roots[2] },
             QueryKind::Extent => {
                 Query::Extent { extent: ExtentId { log: LOG, index: 0 }, length: 14_335 }
             }
@@ -455,6 +457,10 @@ impl Scenario<'_> {
                 )
             }
             QueryKind::Extent => (query, QueryResponse::Extent(vec![0; MAX_COPY_SIZE])),
+            QueryKind::Heads => {
+                let root = self.committed.block.header.period_roots[2];
+                (query, QueryResponse::Heads(self.committed.ledger.find_heads(&root).unwrap()))
+            }
             QueryKind::Summary => {
                 let summary = self.harness.replica.handle.get_tip().unwrap().create_summary();
                 (query, QueryResponse::Summary(Box::new(summary)))

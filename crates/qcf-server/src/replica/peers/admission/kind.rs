@@ -3,6 +3,7 @@
 
 use borsh::BorshDeserialize;
 use qcf_consensus::{Channel, MAX_ENGINE_MESSAGE_SIZE, MAX_PEER_MESSAGE_SIZE};
+use qcf_protocol::Head;
 use qcf_protocol::constants::{
     MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_GROUP_RECORD_COUNT,
     MAX_SERVER_COUNT, RECORD_SIZE,
@@ -12,8 +13,8 @@ use qcf_protocol::mixing::{MAX_BLOCK_TRANSACTION_COUNT, MAX_BLOCK_TRANSACTIONS_S
 use super::Lane;
 use crate::replica::peers::messages::{
     BLOB_PART_SIZE, MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT, MAX_COMPACT_SUBMISSION_COUNT,
-    MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT, MAX_PENDING_TRANSACTIONS_SIZE, QueryKind,
-    read_header,
+    MAX_HEAD_COUNT, MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT,
+    MAX_PENDING_TRANSACTIONS_SIZE, QueryKind, read_header,
 };
 
 /// Holds the tags, ids and lengths of any message, a header and a certificate.
@@ -137,6 +138,7 @@ impl MessageKind {
                 Self::Response(QueryKind::Extent) => qcf_store::MAX_COPY_SIZE,
                 Self::Response(QueryKind::Transactions) => MAX_BLOCK_TRANSACTIONS_SIZE,
                 Self::Response(QueryKind::Blob) => BLOB_PART_SIZE,
+                Self::Response(QueryKind::Heads) => MAX_HEAD_COUNT * size_of::<Head>(),
             }
     }
 
@@ -157,12 +159,18 @@ impl MessageKind {
             | Self::Refusal => Lane::Blocks,
             Self::CompactProposalWithChange
             | Self::WholeProposal
-            | Self::Response(QueryKind::Blocks | QueryKind::Summary) => Lane::BlockDecoding,
+            | Self::Response(QueryKind::Blocks | QueryKind::Summary | QueryKind::Heads) => {
+                Lane::BlockDecoding
+            }
             Self::PendingRecords => Lane::Gossip,
             Self::PendingChange => Lane::GossipChecks,
             Self::EpochEnd | Self::Response(QueryKind::Status) => Lane::RecoveryChecks,
             Self::Query(
-                QueryKind::Pages | QueryKind::Summary | QueryKind::Extent | QueryKind::Blob,
+                QueryKind::Pages
+                | QueryKind::Summary
+                | QueryKind::Heads
+                | QueryKind::Extent
+                | QueryKind::Blob,
             ) => Lane::Reads,
             Self::Query(QueryKind::Attestation) => Lane::Attestations,
             Self::Query(_) | Self::Readiness => Lane::Queries,

@@ -99,6 +99,9 @@ impl Download {
         let Some(summary) = self.find_summary(&context, &sources).await? else { return Ok(None) };
         self.progress.has_summary.store(true, Relaxed);
         *self.progress.checkpoint.lock() = Some(summary.checkpoint.clone());
+        let Some(summary) = self.complete_summary(&context, &sources, summary).await? else {
+            return Ok(None);
+        };
         // The disk may have no room for the new periods beside the expired ones.
         let (disk, network, checkpoint) =
             (self.disk.clone(), self.network.clone(), summary.checkpoint.clone());
@@ -162,7 +165,8 @@ impl Download {
                 && summary.checkpoint.header.height >= self.min_height
             {
                 let network = self.network.clone();
-                let verify = move || Ok(summary.verify(&network).is_ok().then_some(*summary));
+                let verify =
+                    move || Ok(summary.verify_partial(&network).is_ok().then_some(*summary));
                 if let Some(summary) = spawn_blocking_task(context, verify).await?
                     && !has_deleted_period(&self.network, &self.disk.store, &summary)
                 {
@@ -170,6 +174,32 @@ impl Download {
                 }
             }
         }
+    }
+
+    /// Fetches the heads that `summary` omits. Returns `None` if no source has those of some table.
+    async fn complete_summary(
+        &self,
+        context: &impl Runtime,
+        sources: &[PeerKey],
+        mut summary: Summary,
+    ) -> anyhow::Result<Option<Summary>> {
+        for &source in sources {
+            while let Some(&root) = summary.list_omitted_roots().first() {
+                let query = Query::Heads { root };
+                let response = self.send_query(context, source, query, self.get_progress_timeout());
+                let Some(QueryResponse::Heads(heads)) = response.await else { break };
+                let insert_heads = move || {
+                    summary.insert_heads(&heads);
+                    Ok(summary)
+                };
+                summary = spawn_blocking_task(context, insert_heads).await?;
+                if summary.list_omitted_roots().contains(&root) {
+                    tracing::warn!(peer = %source, "a peer sent invalid heads");
+                    break;
+                }
+            }
+        }
+        Ok(summary.list_omitted_roots().is_empty().then_some(summary))
     }
 
     fn get_progress_timeout(&self) -> Duration {
