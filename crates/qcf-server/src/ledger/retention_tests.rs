@@ -1,14 +1,16 @@
 //! Which periods the blocks retain around an outage, once the servers mix.
 
 use qcf_protocol::{
-    Header, Parameters, Schedule, SlotSettings,
+    Body, Change, ChangeError, Digest, Header, Layout, Parameters, Proposal, Schedule,
+    SlotSettings,
     archive::get_archive,
+    assert_refused,
     codec::encode,
     delay::{MAX_EXTENDED_PERIOD_COUNT, MAX_PERIOD_COUNT},
     testing::START_MS,
 };
 
-use super::{Summary, tests::TestChain};
+use super::{Invalid, Summary, tests::TestChain};
 use crate::replica::messages::MAX_HEADER_SIZE;
 
 const MINUTE_MS: u64 = 60_000;
@@ -85,4 +87,29 @@ fn repeated_outages_retain_a_bounded_number_of_tables() {
     }
     assert_eq!(chain.ledger.list_periods().count(), MAX_EXTENDED_PERIOD_COUNT + 3);
     assert_eq!(chain.ledger.list_tables(true).count(), 6);
+}
+
+#[test]
+fn a_change_keeps_the_layout_of_an_extended_period() {
+    let mut chain = create_chain(1);
+    let time_ms = append_block_after(&mut chain, 10 * PERIOD_MS).time_ms + 1;
+    let network = &chain.test.network;
+    let mut parameters = network.get_config().parameters.clone();
+    let layout = parameters.layouts[0].clone();
+    parameters.layouts =
+        vec![Layout { mailbox_bits: 1, ..layout.clone() }, Layout { first_period: 5, ..layout }];
+    let proposal = Proposal {
+        network_id: *network.get_id(),
+        epoch: 1,
+        attempt: Digest([0; 32]),
+        expiry_ms: Some(time_ms + 1000),
+        parameters,
+        descriptors: None,
+    };
+    proposal.check_time(network, time_ms).unwrap();
+    let change = Some(Box::new(Change::create_approved(proposal, &chain.test.servers)));
+    assert_refused!(
+        chain.append_body(time_ms, Body { change, ..Body::default() }),
+        Invalid::Change(ChangeError::PeriodStarted { period: 0 })
+    );
 }
