@@ -1,11 +1,13 @@
 //! `qcf plan`.
 
+mod mixing;
 mod model;
 
 use clap::{Args, value_parser};
 use indicatif::DecimalBytes;
 use qcf_protocol::{
-    constants::{MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_SERVER_COUNT, MIN_USERS_PER_MAILBOX},
+    SlotSettings,
+    constants::{MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MAX_SLOT_S, MIN_SERVER_COUNT, MIN_USERS_PER_MAILBOX},
     parameters::get_default_mailbox_bits,
 };
 use serde_json::json;
@@ -68,9 +70,14 @@ pub struct Arguments {
     /// The length of a period. Servers keep two
     #[arg(long, default_value_t = 30.0, value_parser = parse_positive)]
     period_days: f64,
-    /// Cover records for each mailbox, from two mixes and the servers
-    #[arg(long, default_value_t = 48.5, value_parser = parse_non_negative)]
+    /// Cover records for each mailbox while each slot has one batch. Further batches add as much again
+    #[arg(long, value_parser = parse_non_negative)]
+    #[arg(default_value_t = SlotSettings::DEFAULT.cover_per_mailbox_per_hour.into())]
     cover_per_hour: f64,
+    /// The length of a slot
+    #[arg(long, default_value_t = SlotSettings::DEFAULT.slot_s)]
+    #[arg(value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_S)))]
+    slot_s: u32,
     /// The round trip of phones and between servers
     #[arg(long, default_value_t = 100.0, value_parser = parse_non_negative)]
     round_trip_ms: f64,
@@ -141,15 +148,23 @@ fn format_estimates(estimates: &[Estimate]) -> String {
         format_row("Disk per server", |estimate| {
             DecimalBytes(estimate.disk_bytes_per_server).to_string()
         }),
-        format_row("Peak egress per server", |estimate| {
-            format!("{:.1} Mbit/s", estimate.egress_bits_per_s_per_server as f64 / 1e6)
+        format_row("Memory per server", |estimate| {
+            DecimalBytes(estimate.memory_bytes_per_server).to_string()
         }),
+        format_row("Peak egress per server", |it| format_rate(it.egress_bits_per_s_per_server)),
+        format_row("  of which mixing", |it| format_rate(it.mixing_bits_per_s_per_server)),
         format_row("Cores per server", |estimate| estimate.cores_per_server.to_string()),
+        format_row("  busy with mixing", |it| format!("{:.2}", it.mixing_cores_per_server)),
+        format_row("Peak rows mixed", |estimate| format!("{}/s", estimate.mixed_rows_per_s)),
         format_row("Relays", |estimate| estimate.relay_count.to_string()),
         format_row("Peak egress of all relays", |estimate| {
             format!("{:.1} Gbit/s", estimate.relay_egress_bits_per_s as f64 / 1e9)
         }),
     ])
+}
+
+fn format_rate(bits_per_s: u64) -> String {
+    format!("{:.1} Mbit/s", bits_per_s as f64 / 1e6)
 }
 
 fn format_seconds(times_ms: &Percentiles) -> String {

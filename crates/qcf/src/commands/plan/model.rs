@@ -8,7 +8,7 @@ use qcf_protocol::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
-use super::Arguments;
+use super::{Arguments, mixing::MixingLoad};
 
 /// The fraction of sends that go to reporters, by Zipf(1). The rest are uniform.
 const REPORTER_FRACTION: f64 = 0.5;
@@ -18,6 +18,13 @@ const MAX_DRAW_COUNT: usize = 64;
 /// Stored bytes for each byte of a record: see `docs/storage.md`.
 const DISK_OVERHEAD: f64 = 1.02;
 const RETAINED_PERIOD_COUNT: f64 = 2.0;
+/// 32 entries fill one record.
+const MANIFEST_RECORDS_PER_ROW: f64 = 1.0 / 32.0;
+/// An envelope takes two records, for 140 minutes after its slot at most.
+const STORED_ENVELOPE_RECORD_COUNT: f64 = 2.0;
+const ENVELOPE_RETENTION_S: f64 = 140.0 * 60.0;
+/// For everything but mixing and the page cache.
+const SERVER_BASE_MEMORY_BYTES: f64 = 2e9;
 /// TCP and TLS to the relay.
 const CONNECT_ROUND_TRIPS: f64 = 2.0;
 /// From a nonce's arrival at a server to its attestation.
@@ -45,9 +52,15 @@ pub struct Estimate {
     pub phone_cpu_ms: Percentiles,
     pub inbox_wait_ms: Percentiles,
     pub disk_bytes_per_server: u64,
+    pub memory_bytes_per_server: u64,
     /// While the phones reconnect, with only a quorum of servers running.
     pub egress_bits_per_s_per_server: u64,
     pub cores_per_server: u64,
+    /// Envelopes and cover, at the peak.
+    pub mixed_rows_per_s: u64,
+    /// The parts of the egress and of the cores that those rows take.
+    pub mixing_bits_per_s_per_server: u64,
+    pub mixing_cores_per_server: f64,
     /// With 2 cores each.
     pub relay_count: u64,
     pub relay_egress_bits_per_s: u64,
@@ -72,18 +85,18 @@ pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
     let fetches_per_s =
         inputs.get_reconnecting_count() * (1.0 + inputs.reply_mailboxes) / inputs.reconnect_s;
     let read_bytes_per_s = fetches_per_s * total_download / backlogs.len() as f64;
-    let records_per_request = 1.0 + inputs.replies_per_request;
     let quorum = get_quorum(inputs.servers.into()) as f64;
     let cost_bytes_per_s = read_bytes_per_s + fetches_per_s * FETCH_OVERHEAD_BYTES;
-    let read_core_count = (cost_bytes_per_s / quorum / SERVER_CORE_BYTES_PER_S).ceil() as u64;
-    // Leaders rotate, so each server sends every record to one peer on average.
-    let egress_bytes_per_s =
-        read_bytes_per_s / quorum + inputs.send_rate * records_per_request * RECORD_SIZE as f64;
+    let [peak, mean] = [inputs.send_rate, inputs.get_mean_send_rate()]
+        .map(|rate| MixingLoad::new(inputs, mailbox_count, rate));
+    let busy_core_count = (cost_bytes_per_s / quorum / SERVER_CORE_BYTES_PER_S).ceil()
+        + peak.get_core_count().ceil();
+    let egress_bytes_per_s = read_bytes_per_s / quorum + peak.get_bytes_per_s();
 
-    let cover_per_s = inputs.cover_per_hour * f64::from(mailbox_count) / 3600.0;
     let retention_s = RETAINED_PERIOD_COUNT * inputs.period_days * 86_400.0;
-    let stored_count =
-        (inputs.get_mean_send_rate() * records_per_request + cover_per_s) * retention_s;
+    let envelope_retention_s = ENVELOPE_RETENTION_S + f64::from(inputs.slot_s);
+    let stored_count = mean.get_rows_per_s() * retention_s * (1.0 + MANIFEST_RECORDS_PER_ROW)
+        + peak.envelopes_per_s * envelope_retention_s * STORED_ENVELOPE_RECORD_COUNT;
 
     Estimate {
         mailbox_bits,
@@ -93,9 +106,13 @@ pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
         phone_cpu_ms: get_percentiles(&|record_count| record_count * inputs.pairing_ms),
         inbox_wait_ms: get_percentiles(&|record_count| compute_wait_ms(inputs, record_count)),
         disk_bytes_per_server: (stored_count * RECORD_SIZE as f64 * DISK_OVERHEAD) as u64,
+        memory_bytes_per_server: (SERVER_BASE_MEMORY_BYTES + peak.get_memory_bytes()) as u64,
         egress_bits_per_s_per_server: (egress_bytes_per_s * 8.0) as u64,
         cores_per_server: MIN_SERVER_CORE_COUNT
-            .max(read_core_count.saturating_add(SERVER_BASE_CORE_COUNT)),
+            .max((busy_core_count as u64).saturating_add(SERVER_BASE_CORE_COUNT)),
+        mixed_rows_per_s: peak.get_rows_per_s().round() as u64,
+        mixing_bits_per_s_per_server: (peak.get_bytes_per_s() * 8.0) as u64,
+        mixing_cores_per_server: peak.get_core_count(),
         relay_count: MIN_RELAY_COUNT.max((cost_bytes_per_s / RELAY_BYTES_PER_S).ceil() as u64),
         relay_egress_bits_per_s: (read_bytes_per_s * 8.0) as u64,
     }
@@ -107,8 +124,10 @@ fn sample_backlogs(inputs: &Arguments, mailbox_count: usize) -> Vec<f64> {
     let reporter_count = inputs.get_reporter_count();
     let reporter_sends = if reporter_count == 0 { 0.0 } else { send_count * REPORTER_FRACTION };
     let reply_count = send_count * inputs.replies_per_request;
-    let uniform_backlog = (send_count - reporter_sends + reply_count) / mailbox_count as f64
-        + inputs.cover_per_hour * inputs.offline_s / 3600.0;
+    let load = MixingLoad::new(inputs, mailbox_count as u32, inputs.send_rate);
+    let cover_count = load.cover_rows_per_s * inputs.offline_s;
+    let uniform_backlog =
+        (send_count - reporter_sends + reply_count + cover_count) / mailbox_count as f64;
     let harmonic_sum: f64 = (1..=reporter_count).map(|rank| 1.0 / f64::from(rank)).sum();
 
     let draw_count = MIN_SAMPLE_COUNT.div_ceil(mailbox_count).min(MAX_DRAW_COUNT);
@@ -169,22 +188,22 @@ mod tests {
     fn reference_deployment_has_a_skewed_download() {
         let estimate = estimate_costs(&parse_inputs(""), 11);
         assert_eq!(estimate.users_per_mailbox, 977);
-        assert!((190_000..240_000).contains(&estimate.download_bytes.p50), "{estimate:?}");
+        assert!((255_000..305_000).contains(&estimate.download_bytes.p50), "{estimate:?}");
         assert!((1_700_000..2_000_000).contains(&estimate.download_bytes.p99), "{estimate:?}");
     }
 
     #[test]
     fn desks_shorten_the_tail_and_replies_add_to_the_load() {
         let listed = estimate_costs(&parse_inputs("--desks 300"), 11);
-        assert!((300_000..360_000).contains(&listed.download_bytes.p99), "{listed:?}");
+        assert!((365_000..425_000).contains(&listed.download_bytes.p99), "{listed:?}");
         let polled = estimate_costs(&parse_inputs("--desks 300 --reply-mailboxes 1"), 11);
         assert_eq!(polled.relay_egress_bits_per_s / 2, listed.relay_egress_bits_per_s);
-        assert_eq!((listed.relay_count, polled.relay_count), (11, 22));
+        assert_eq!((listed.relay_count, polled.relay_count), (13, 26));
         let longer = estimate_costs(&parse_inputs("--desks 300 --offline-s 28800"), 11);
-        assert_eq!((listed.cores_per_server, longer.cores_per_server), (2, 3));
+        assert_eq!((listed.cores_per_server, longer.cores_per_server), (4, 5));
         let answered = estimate_costs(&parse_inputs("--desks 300 --replies-per-request 1"), 11);
-        // 1.8 million replies in 2,048 mailboxes, at 2 ms each.
-        assert!((answered.phone_cpu_ms.p50 - listed.phone_cpu_ms.p50).abs_diff(1758) <= 1);
+        // 1.8 million replies in 2,048 mailboxes, and 27 more batches with 8 cover records for each, at 2 ms.
+        assert!((answered.phone_cpu_ms.p50 - listed.phone_cpu_ms.p50).abs_diff(1758 + 432) <= 1);
     }
 
     #[test]
@@ -196,6 +215,22 @@ mod tests {
         let estimate = estimate_costs(&inputs, 2);
         assert_eq!((estimate.phone_cpu_ms.p50, estimate.phone_cpu_ms.p99), (2048, 2048));
         assert_eq!(estimate.inbox_wait_ms.p99, 400 + 2048);
-        assert_eq!(estimate.disk_bytes_per_server, (2.0 * 86_400.0 * 328.0 * 1.02) as u64);
+        let record_count = 2.0 * 86_400.0 * 33.0 / 32.0 + 2.0 * (8400.0 + 1200.0);
+        assert_eq!(estimate.disk_bytes_per_server, (record_count * 328.0 * 1.02) as u64);
+    }
+
+    /// A slot has 600,000 envelopes in 10 batches, each with 16,384 rows of cover.
+    #[test]
+    fn reference_peak_is_mixed_on_two_of_four_cores() {
+        let estimate = estimate_costs(&parse_inputs(""), 11);
+        assert_eq!((estimate.mixed_rows_per_s, estimate.cores_per_server), (637, 4));
+        assert!((estimate.mixing_cores_per_server - 636.5 * 0.065 / 27.0).abs() < 1e-3);
+    }
+
+    #[test]
+    fn idle_network_mixes_and_stores_nothing() {
+        let estimate = estimate_costs(&parse_inputs("--send-rate 0"), 11);
+        let Estimate { mixed_rows_per_s, disk_bytes_per_server, cores_per_server, .. } = estimate;
+        assert_eq!((mixed_rows_per_s, disk_bytes_per_server, cores_per_server), (0, 0, 2));
     }
 }
