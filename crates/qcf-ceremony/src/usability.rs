@@ -48,7 +48,7 @@ pub(crate) fn check_envelope_room(
             && current.pass_limit_per_s <= pass_limit_per_s
             && compute_mean_cover(current) >= compute_mean_cover(parameters)
     };
-    if parameters.is_legacy() || current.is_some_and(is_no_worse) {
+    if parameters.is_legacy() || parameters.has_server_mixing || current.is_some_and(is_no_worse) {
         return Ok(());
     }
     let cover_limit = compute_cover_limit(compute_mean_cover(parameters));

@@ -64,6 +64,10 @@ pub fn describe_status(
     network: &Network,
 ) -> String {
     match status {
+        _ if is_from_before_upgrade(status, network) => format!(
+            "It was sent before the network's upgrade, and has no receipt. {}",
+            describe_search(network)
+        ),
         SendStatus::Uploading(pending, _) => describe_unconfirmed(pending.due_ms),
         SendStatus::Accepted(pending) if status.is_accepted_with(backup_status) => {
             describe_accepted(pending.list_signers().is_some(), pending.due_ms)
@@ -76,6 +80,12 @@ pub fn describe_status(
             format!("An earlier release sent it and got no receipt. {}", describe_search(network))
         }
     }
+}
+
+/// Returns whether `status` waits for a separate mix, in a network that no longer has any.
+pub fn is_from_before_upgrade(status: &SendStatus, network: &Network) -> bool {
+    network.get_config().parameters.has_server_mixing
+        && status.get_pending_receipt().is_some_and(|pending| !pending.has_manifest())
 }
 
 /// Returns what `entry` means for the sender. Unlike [`describe_status`], it does not advise sending a
@@ -155,7 +165,7 @@ pub fn describe_refusal(refusal: &Refusal) -> &'static str {
             "Too many servers lost their keys, so the operators gave up the notes of that time."
         }
         Refusal::NoOffer(OfferError::NoMix) => {
-            "The network takes no notes until its operators add a mix."
+            "The network takes no notes until its operators finish its upgrade. Try again later."
         }
         Refusal::NoOffer(OfferError::TooSlow { .. }) => {
             "This device or its connection was too slow. Close other programs and try again."

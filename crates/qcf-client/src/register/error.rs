@@ -21,7 +21,7 @@ pub enum RegisterError {
     /// No request named the address.
     #[error(
         "the network still has the parameters of an earlier release, and takes no registration \
-         until its operators add mixes"
+         until its operators finish its upgrade"
     )]
     LegacyNetwork,
     #[error("{}{}", if .0.is_link_failure() { "" } else { "no quorum: " }, .0)]

@@ -89,7 +89,9 @@ pub struct WorkTerms {
 /// Why a slot has no route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SlotError {
-    #[error("the network lists no mix, and takes no request or reply until its operators add one")]
+    #[error(
+        "the network lists no mix, and takes no request or reply until its operators finish its upgrade"
+    )]
     NoMix,
     #[error("slot {number} lies beyond the range of agreed time")]
     Unknown { number: u64 },
@@ -134,15 +136,22 @@ impl SlotSettings {
         Self { slot_s: (period_ms / 1000).min(Self::DEFAULT.slot_s.into()) as u32, ..Self::DEFAULT }
     }
 
-    /// Returns the settings with which a network with separate mixes starts to mix on its servers. The
-    /// default slot and cover become the new defaults, since half the cover would hide too little.
-    pub fn upgrade_defaults(self, period_ms: u64) -> Self {
-        let Self { slot_s, cover_per_mailbox_per_hour, .. } = Self::SEPARATE_MIXES;
-        if self != (Self { slot_s, cover_per_mailbox_per_hour, ..self }) {
-            return self;
+    /// Returns the settings with which a network with separate mixes starts to mix on its servers. A
+    /// batch has its cover once and not twice, so a longer slot or more cover keeps sends as private.
+    pub fn upgrade_cover(self, period_ms: u64) -> Self {
+        let get_pair = |it: Self| (it.slot_s, it.cover_per_mailbox_per_hour);
+        let get_cover = |it: Self| u64::from(it.slot_s) * u64::from(it.cover_per_mailbox_per_hour);
+        if get_pair(self) == get_pair(Self::SEPARATE_MIXES)
+            && Self::get_default(period_ms) == Self::DEFAULT
+        {
+            Self { slot_s: Self::DEFAULT.slot_s, ..self }
+        } else if (get_cover(Self::SEPARATE_MIXES)..get_cover(Self::DEFAULT))
+            .contains(&get_cover(self))
+        {
+            Self { cover_per_mailbox_per_hour: 2 * self.cover_per_mailbox_per_hour, ..self }
+        } else {
+            self
         }
-        let Self { slot_s, cover_per_mailbox_per_hour, .. } = Self::get_default(period_ms);
-        Self { slot_s, cover_per_mailbox_per_hour, ..self }
     }
 }
 

@@ -18,6 +18,7 @@ pub(crate) struct SlotTable {
     terms: Vec<SlotTerms>,
     /// The listed mixes, and then the draining ones.
     mixes: Vec<MixDescriptor>,
+    has_server_mixing: bool,
 }
 
 /// The times of a slot, which may have no route.
@@ -58,9 +59,12 @@ impl Network {
         let (layouts, SlotSpan { start_ms, end_ms, terms, .. }) = self.find_slot_span(number)?;
         let period = self.get_schedule().get_period(end_ms);
         let mailbox_count = find_layout(layouts, period).get_mailbox_count();
-        // Terms from before the servers mixed have no such limit.
-        let cover_count =
-            compute_cover_count(&terms.settings, mailbox_count).min(MAX_COVER_COUNT.into());
+        // Terms from before the servers mixed state the cover of one of two mixes, and have no limit.
+        let first_table = self.list_slot_tables().find(|(_, table)| table.has_server_mixing);
+        let first_terms = first_table.and_then(|(_, table)| table.terms.last());
+        let factor = 1 + u64::from(first_terms.is_some_and(|terms| number < terms.first_slot));
+        let cover_count = (factor * compute_cover_count(&terms.settings, mailbox_count))
+            .min(MAX_COVER_COUNT.into());
         Ok(MixingSlot {
             number,
             start_ms,
@@ -169,6 +173,7 @@ impl SlotTable {
             start_ms: schedule.start_ms,
             terms: history.earlier_terms.iter().cloned().chain(latest).collect(),
             mixes: parameters.mixes.iter().chain(draining_mixes).cloned().collect(),
+            has_server_mixing: parameters.has_server_mixing,
         }
     }
 

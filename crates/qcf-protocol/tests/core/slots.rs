@@ -61,6 +61,52 @@ fn a_slot_has_the_period_of_its_end_and_expires_when_that_period_closes_at_the_l
 }
 
 #[test]
+fn upgrade_keeps_the_open_slots_and_gives_every_batch_the_cover_of_both_mixes() {
+    for mix_count in [0, 4] {
+        let mut test = create_network(86_400, mix_count, 600);
+        test.time_ms += 1_000_000;
+        let (old, parameters) =
+            (test.network.clone(), test.network.get_config().parameters.clone());
+        let settings = parameters.get_slot_settings().upgrade_cover(86_400_000);
+        let parameters = parameters.with_server_mixing(settings);
+        test.change_parameters(parameters.clone()).unwrap();
+        let list_slots = |network: &Network| {
+            Vec::from_iter((1..9).map(|number| network.get_mixing_slot(number).unwrap()))
+        };
+        let slots = list_slots(&test.network);
+        let lengths_s = Vec::from_iter(slots.iter().map(|it| (it.end_ms - it.start_ms) / 1000));
+        assert_eq!(lengths_s, [600, 600, 600, 600, 600, 1200, 1200, 1200]);
+        assert!(slots.array_windows().all(|[first, second]| first.end_ms == second.start_ms));
+        assert!(slots.iter().all(|it| it.cover_count == 8 * it.mailbox_count), "{slots:?}");
+        // A pass of an open slot still counts, and no later slot has a route.
+        assert!((1..6).all(|number| test.network.get_slot(number) == old.get_slot(number)));
+        assert_eq!(test.network.get_slot(6), Err(SlotError::NoMix));
+
+        test.time_ms += 86_400_000;
+        test.change_parameters(Parameters { slot_s: 1800, ..parameters }).unwrap();
+        assert_eq!(list_slots(&test.network), slots);
+    }
+}
+
+#[test]
+fn upgrade_keeps_the_privacy_of_any_slot_settings() {
+    for (old, period_s, expected) in [
+        ((600, 24), 86_400, (1200, 24)),
+        ((600, 24), 900, (600, 48)),
+        ((300, 60), 86_400, (300, 120)),
+        ((1200, 24), 86_400, (1200, 24)),
+        ((1, 24), 86_400, (1, 24)),
+    ] {
+        let create_settings = |(slot_s, cover_per_mailbox_per_hour)| SlotSettings {
+            slot_s,
+            cover_per_mailbox_per_hour,
+            ..SlotSettings::LOCAL
+        };
+        assert_eq!(create_settings(old).upgrade_cover(period_s * 1000), create_settings(expected));
+    }
+}
+
+#[test]
 fn the_first_mixes_serve_at_once_and_a_removed_one_stays_reachable_for_its_answers() {
     let legacy = Parameters::create_legacy(1000, 30, 2048);
     let schedule = Schedule { start_ms: START_MS, period_ms: 86_400_000 };

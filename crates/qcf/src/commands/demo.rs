@@ -29,6 +29,7 @@ const FIRST_NOTE: &str = "I have the procurement files. Can we talk?";
 const SECOND_NOTE: &str = "They raided the server rooms. Are you still there?";
 /// Every client command has a shorter timeout of its own.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
+const OUTBOX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -74,10 +75,16 @@ impl Demo {
             self.show_command("reporter", &["register", REPORTER_ADDRESS], &options)?;
 
         self.print_step("An anonymous source sends her a request.");
-        let mut requests = vec![self.send_request("source-1", FIRST_NOTE)?];
+        let first = self.send_request("source-1", FIRST_NOTE)?;
         let (leader, killed) = self.kill_servers()?;
         self.print_step(&format!("Another source sends a request through the remaining {quorum}."));
-        requests.push(self.send_request("source-2", SECOND_NOTE)?);
+        let second = self.send_request("source-2", SECOND_NOTE)?;
+
+        self.print_step("The servers mix and deliver both. Later, each source gets her receipt.");
+        let requests = [
+            self.collect_receipt("source-1", FIRST_NOTE, first)?,
+            self.collect_receipt("source-2", SECOND_NOTE, second)?,
+        ];
 
         self.print_step("The reporter fetches her mailbox, verifies it and decrypts.");
         let fetch = self.show_command("reporter", &["fetch"], &[])?;
@@ -135,13 +142,29 @@ impl Demo {
         Ok((leader, killed))
     }
 
+    /// Returns once the servers have accepted the request, which is all that its source waits for.
     fn send_request(&self, profile: &str, note: &str) -> Result<Value> {
+        let arguments = ["send", REPORTER_ADDRESS, "--note", note, "--no-wait"];
+        self.show_command(profile, &arguments, &[])
+    }
+
+    fn collect_receipt(&self, profile: &str, note: &str, acceptance: Value) -> Result<Value> {
+        let send = poll_until(COMMAND_TIMEOUT, || {
+            let outbox = self.run_command(profile, &["outbox"], &[], Format::Json)?;
+            let entry = serde_json::from_str::<Value>(&outbox.json)?["entries"][0].take();
+            if entry["outcome"] != "unknown" {
+                return Ok(Some(entry));
+            }
+            thread::sleep(OUTBOX_POLL_INTERVAL);
+            Ok(None)
+        })?;
+        let send = send.with_context(|| format!("the request {note:?} was not delivered"))?;
+        let id = send["id"].as_str().context("the outbox entry has no id")?;
         let receipt_file = self.cluster.get_layout().get_root().join(format!("{profile}.receipt"));
-        let arguments = ["send", REPORTER_ADDRESS, "--note", note];
-        let send = self.show_command(profile, &arguments, &[("--receipt", &receipt_file)])?;
-        let receipt =
-            self.show_command(profile, &["receipt", "verify"], &[("--", &receipt_file)])?;
-        Ok(json!({ "note": note, "send": send, "receipt": receipt }))
+        let options = [("--", receipt_file.as_path())];
+        self.run_command(profile, &["receipt", "export", id], &options, Format::Json)?;
+        let receipt = self.show_command(profile, &["receipt", "verify"], &options)?;
+        Ok(json!({ "note": note, "acceptance": acceptance, "send": send, "receipt": receipt }))
     }
 
     /// Prints a client command and its text, and returns its JSON.
@@ -157,8 +180,10 @@ impl Demo {
         self.print_detail(&format!("$ qcf {}", words.join(" ")));
         let report = self.run_command(profile, arguments, path_options, self.format)?;
         self.print_detail(report.text.trim_end());
-        ensure!(report.exit == Exit::Done, "`qcf {}` ended as {:?}", arguments[0], report.exit);
-        Ok(serde_json::from_str(&report.json)?)
+        let json: Value = serde_json::from_str(&report.json)?;
+        let is_done = report.exit == Exit::Done || json["is_accepted"] == true;
+        ensure!(is_done, "`qcf {}` ended as {:?}", arguments[0], report.exit);
+        Ok(json)
     }
 
     /// Runs a client command on a thread of this process, so that it cannot outlive the demo and an

@@ -23,7 +23,7 @@ fn open_keys(cluster: &TestCluster, index: usize) -> KeyDirectory {
     KeyDirectory::open(&cluster.load_server_config(index).unwrap().key_directory).unwrap()
 }
 
-fn run_in_cluster(cluster: &TestCluster, arguments: &str) -> Output {
+pub fn run_in_cluster(cluster: &TestCluster, arguments: &str) -> Output {
     let command = build_command(cluster.get_layout().get_root(), arguments);
     command.with_variable("QCF_NETWORK", "network.toml").run_json()
 }
@@ -49,7 +49,7 @@ fn join_reshare_concurrently(cluster: &TestCluster, indexes: Range<usize>) {
 }
 
 /// Approves `proposal.toml` with the operator keys of `indexes`, and collects the approvals.
-fn approve_proposal(cluster: &TestCluster, proposal: &Value, indexes: &[usize]) -> Value {
+pub fn approve_proposal(cluster: &TestCluster, proposal: &Value, indexes: &[usize]) -> Value {
     let digest = proposal["digest"].as_str().unwrap();
     let mut collect = String::from("change collect proposal.toml");
     for index in indexes {

@@ -1,6 +1,7 @@
 //! `qcf cluster` and `qcf demo`.
 
 mod server_mixing;
+mod upgrade;
 
 use std::{
     fs,
@@ -129,6 +130,10 @@ fn demo_delivers_both_requests_and_removes_its_files() {
     // A user's own settings must not reach the demo's commands.
     let demo = build_demo_command(&slot, "7").with_variable("QCF_PASSPHRASE_FILE", "absent");
     let demo = demo.run_json().expect_json(0);
+    for request in demo["requests"].as_array().unwrap() {
+        assert_eq!(request["acceptance"]["is_accepted"], true, "{request}");
+        assert_eq!(request["send"]["position"], request["receipt"]["position"], "{request}");
+    }
     let killed = demo["killed"].as_array().unwrap();
     assert!(killed.len() == 2 && killed.contains(&demo["leader"]));
     let last_signers = demo["requests"][1]["receipt"]["signers"].as_array().unwrap();

@@ -143,7 +143,7 @@ impl PendingReceipt {
     }
 
     /// Returns whether its slot's manifests will prove the record saved or refused.
-    pub(super) fn has_manifest(&self) -> bool {
+    pub(crate) fn has_manifest(&self) -> bool {
         matches!(self.state, PathState::Servers(_))
     }
 

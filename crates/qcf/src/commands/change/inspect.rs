@@ -1,7 +1,7 @@
 //! Shows how a proposal differs from the current configuration, and what it still needs.
 
 use qcf_ceremony::ChangeFile;
-use qcf_protocol::{Descriptor, Network};
+use qcf_protocol::{Descriptor, Network, Parameters};
 use serde_json::json;
 
 use crate::{
@@ -53,6 +53,7 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
     lines.extend(removed.iter().map(|line| format!("- {line}")));
     lines.extend(added.iter().map(|line| format!("+ {line}")));
     lines.extend(describe_mix_shortage(&proposal.parameters));
+    lines.extend(describe_upgrade(&current.parameters, &proposal.parameters));
     if let Some(servers) = &proposal.descriptors {
         lines.push(format!("A ceremony reshares the master key to {} servers.", servers.len()));
     }
@@ -75,6 +76,27 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
         "quorum": quorum, "next_step": next_step, "expiry_ms": proposal.expiry_ms,
     });
     Ok(Report::new(json, lines.join("\n")))
+}
+
+/// Returns what approvers must know of the change that makes the servers mix.
+fn describe_upgrade(current: &Parameters, proposed: &Parameters) -> Vec<String> {
+    if current.has_server_mixing || !proposed.has_server_mixing {
+        return Vec::new();
+    }
+    let mut lines =
+        vec!["From this change on, the servers mix. No later change can undo that.".into()];
+    let get_cover =
+        |it: &Parameters| f64::from(it.slot_s) * f64::from(it.cover_per_mailbox_per_hour) / 3600.0;
+    if !current.is_legacy() {
+        lines.push(format!(
+            "A mailbox gets {:.3} cover records in a slot of {} s, in place of {:.3} from two mixes in {} s.",
+            get_cover(proposed), proposed.slot_s, 2.0 * get_cover(current), current.slot_s
+        ));
+    }
+    if !current.mixes.is_empty() {
+        lines.push("The mixes have not been drained: a send that one still holds when it stops is not delivered.".into());
+    }
+    lines
 }
 
 fn list_servers_missing_from(servers: &[Descriptor], others: &[Descriptor]) -> Vec<String> {

@@ -90,7 +90,7 @@ impl Arguments {
         if !current.has_server_mixing && !self.parameters.keeps_separate_mix(current) {
             parameters = parameters.with_server_mixing(match current.is_legacy() {
                 true => SlotSettings::get_default(schedule.period_ms),
-                false => current.get_slot_settings().upgrade_defaults(schedule.period_ms),
+                false => current.get_slot_settings().upgrade_cover(schedule.period_ms),
             });
         }
         let first_period = schedule.get_period(network.get_offer_horizon_ms(time_ms)) + 1;

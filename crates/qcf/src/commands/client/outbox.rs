@@ -6,6 +6,7 @@ use qcf_client::{
     Profile, ProfileError, ProfileErrorKind, Recipient, SearchResult, SendStatus,
     explanation::{
         SAVED_COPY_TEXT, describe_entry, describe_search_result, describe_status, get_status_name,
+        is_from_before_upgrade,
     },
 };
 use serde_json::{Value, json};
@@ -46,7 +47,6 @@ struct EntryDetails {
 pub fn run(arguments: Arguments) -> CommandResult {
     arguments.client.profile.warn_if_new();
     let client = arguments.client.open_client()?;
-    let network = client.get_core().get_network();
     let search_results = block_on(async {
         let _progress = Progress::start("collecting receipts");
         match &arguments.search {
@@ -55,6 +55,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         }
         .map_err(convert_error)
     })?;
+    let network = client.get_core().get_network();
     let render_with_details = |entry: &OutboxEntry| {
         let details = load_details(client.get_profile(), entry, &network).map_err(convert_error)?;
         let search_result = search_results.iter().find(|it| it.0 == entry.get_id()).map(|it| it.1);
@@ -96,6 +97,7 @@ pub fn get_named_option(draft: &Draft) -> &'static str {
 async fn collect_receipts(client: &Client) -> Result<(), Error> {
     let cause = match client.collect_receipts().await {
         Ok(None) => return Ok(()),
+        Ok(Some(_)) if has_only_sends_from_before_upgrade(client)? => return Ok(()),
         Ok(Some(error)) => error.to_string(),
         Err(Error::Profile(
             error @ ProfileError {
@@ -108,6 +110,14 @@ async fn collect_receipts(client: &Client) -> Result<(), Error> {
         "the pending receipts could not be collected, so run this command again: {cause}"
     ));
     Ok(())
+}
+
+/// Repeating the collection would not help such sends, and their entries say what does.
+fn has_only_sends_from_before_upgrade(client: &Client) -> Result<bool, Error> {
+    let (network, entries) = (client.get_core().get_network(), client.get_profile().list_outbox()?);
+    let mut pending =
+        entries.iter().filter(|it| it.status.get_pending_receipt().is_some()).peekable();
+    Ok(pending.peek().is_some() && pending.all(|it| is_from_before_upgrade(&it.status, &network)))
 }
 
 async fn search_entries(
@@ -202,7 +212,8 @@ fn render_entry(entry: &OutboxEntry, details: &EntryDetails, network: &Network) 
         _ => ("unknown", None, format!("\n  {explanation}")),
     };
     let search_text = details.search_result.and_then(describe_search_result);
-    let is_searchable = matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable);
+    let is_searchable = matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable)
+        || is_from_before_upgrade(&entry.status, network);
     let advice = search_text.clone().or_else(|| is_searchable.then(|| format_search_command(&id)));
     detail.extend(advice.map(|advice| format!("\n  {advice}")));
     if details.backup_status == Some(BackupStatus::Missing) {

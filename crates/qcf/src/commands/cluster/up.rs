@@ -66,6 +66,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let start_time = Instant::now();
     let interrupt = Interrupt::install()?;
     let progress = Progress::start("Creating the cluster");
+    let observe = |message: &str| {
+        progress.set_message(message);
+        interrupt.check()
+    };
     let directory = &arguments.directory.path;
     let layout = Layout::new(directory).or_bad_input()?;
     let mut upgrade_note = String::new();
@@ -77,11 +81,15 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let spec = arguments.override_spec(cluster.get_spec().clone()).or_bad_input()?;
         arguments.check_restart(&cluster, &spec).or_bad_input()?;
         if cluster.needs_upgrade() && arguments.mixes.is_none() {
+            if cluster.is_running()? {
+                cluster.drain_mixes(observe)?;
+                cluster.stop()?;
+            }
             // Processes of an earlier release would refuse the change.
             ensure_stopped(&layout).or_bad_input()?;
             let settings = match arguments.slot_s {
                 Some(_) => spec.slot_settings,
-                None => spec.slot_settings.upgrade_defaults(spec.period_ms),
+                None => spec.slot_settings.upgrade_cover(spec.period_ms),
             };
             cluster.prepare_upgrade(settings)?;
             upgrade_note = format!(
@@ -114,10 +122,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let guard = (count_running(&layout.list_processes())? == 0)
         .then(|| Guard::spawn(&cluster.get_qcf_program()?, directory, Cleanup::KillProcesses))
         .transpose()?;
-    cluster.start(|message| {
-        progress.set_message(message);
-        interrupt.check()
-    })?;
+    cluster.start(observe)?;
     let status = cluster.get_status()?;
     guard.map(Guard::release).transpose()?;
 
@@ -134,7 +139,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
 fn ensure_stopped(layout: &Layout) -> Result<()> {
     ensure!(
         count_running(&layout.list_processes())? == 0,
-        "the cluster in {} is of an earlier release; to upgrade it, stop it with `qcf cluster down` first",
+        "the cluster in {} is of an earlier release, and only a part of it runs, which may hold sends; to upgrade it without those, run `qcf cluster down` first",
         layout.get_root().display()
     );
     Ok(())

@@ -7,7 +7,9 @@ use clap::{Args, value_parser};
 use indicatif::DecimalBytes;
 use qcf_protocol::{
     SlotSettings,
-    constants::{MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MAX_SLOT_S, MIN_SERVER_COUNT, MIN_USERS_PER_MAILBOX},
+    constants::{
+        MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MAX_SLOT_S, MIN_SERVER_COUNT, MIN_USERS_PER_MAILBOX,
+    },
     parameters::get_default_mailbox_bits,
 };
 use serde_json::json;

@@ -89,8 +89,8 @@ pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
     let cost_bytes_per_s = read_bytes_per_s + fetches_per_s * FETCH_OVERHEAD_BYTES;
     let [peak, mean] = [inputs.send_rate, inputs.get_mean_send_rate()]
         .map(|rate| MixingLoad::new(inputs, mailbox_count, rate));
-    let busy_core_count = (cost_bytes_per_s / quorum / SERVER_CORE_BYTES_PER_S).ceil()
-        + peak.get_core_count().ceil();
+    let busy_core_count =
+        (cost_bytes_per_s / quorum / SERVER_CORE_BYTES_PER_S).ceil() + peak.get_core_count().ceil();
     let egress_bytes_per_s = read_bytes_per_s / quorum + peak.get_bytes_per_s();
 
     let retention_s = RETAINED_PERIOD_COUNT * inputs.period_days * 86_400.0;
