@@ -151,7 +151,9 @@ impl Cluster {
 
     /// Returns whether every process of the cluster is running.
     pub fn is_running(&self) -> Result<bool> {
-        let processes = self.layout.list_processes();
+        let mut processes = self.layout.list_processes();
+        // An upgrade leaves the directories of the mixes.
+        processes.retain(|it| self.needs_upgrade() || !it.get_name().starts_with("mix "));
         Ok(count_running(&processes)? == processes.len())
     }
 

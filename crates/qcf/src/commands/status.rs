@@ -66,12 +66,11 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let has_server_mixing = core.get_network().get_config().parameters.has_server_mixing;
     if has_server_mixing {
         text += &format!("\n\n{}", describe_mixing(mixing.as_ref(), &health.servers));
-    }
-    if !has_server_mixing || !health.mixes.is_empty() {
+    } else {
         text += &format!("\n\n{}", describe_mixes(&health.mixes));
     }
     let has_quorum = health.tolerated_failures.is_some();
-    if has_quorum {
+    if has_quorum && !has_server_mixing {
         text += &block_on(async { Ok(describe_removed_mixes(&core, &health.mixes).await) })?;
     }
     text += &format!("\n\n{}", describe_relays(&relays));
@@ -109,7 +108,7 @@ fn describe_mixes(mixes: &[MixHealth]) -> String {
     let listed = mixes.iter().filter(|mix| !mix.is_draining);
     let active_count = listed.clone().filter(|mix| mix.state == MixState::Active).count();
     let summary = match listed.count() {
-        0 => "The network lists no mix.".to_owned(),
+        0 => "The network lists no mix, and refuses requests and replies until `qcf change propose` makes its servers mix.".to_owned(),
         count if active_count == count => format!("{count} of {count} mixes are active."),
         count if active_count >= 2 && active_count + 1 == count => {
             format!("{active_count} of {count} mixes are active, so some requests wait longer.")

@@ -254,13 +254,14 @@ fn submit_file(
     let history = &config.slot_history;
     if history.first_slot != network.get_config().slot_history.first_slot {
         let time = format_time(network.get_schedule().start_ms + history.offset_ms);
-        lines.push(format!(
-            "Its mixes and slot settings apply from slot {}, at {time}.",
-            history.first_slot
-        ));
+        lines.push(format!("Its slot settings apply from slot {}, at {time}.", history.first_slot));
     }
-    lines.extend(history.draining_mixes.iter().map(|mix| {
-        format!("Keep mix {} running until {}.", mix.descriptor.name, format_time(mix.end_ms))
-    }));
+    if !config.parameters.has_server_mixing {
+        lines.extend(history.draining_mixes.iter().map(|mix| {
+            format!("Keep mix {} running until {}.", mix.descriptor.name, format_time(mix.end_ms))
+        }));
+    } else if !network.get_config().parameters.has_server_mixing {
+        lines.push("The servers now mix, and take sends once they have generated a key.".into());
+    }
     Ok(Report::new(json!({ "epoch": epoch, "roster_version": version }), lines.join("\n")))
 }

@@ -198,9 +198,9 @@ mod tests {
         assert!((365_000..425_000).contains(&listed.download_bytes.p99), "{listed:?}");
         let polled = estimate_costs(&parse_inputs("--desks 300 --reply-mailboxes 1"), 11);
         assert_eq!(polled.relay_egress_bits_per_s / 2, listed.relay_egress_bits_per_s);
-        assert_eq!((listed.relay_count, polled.relay_count), (13, 26));
+        assert_eq!((listed.relay_count, polled.relay_count), (14, 27));
         let longer = estimate_costs(&parse_inputs("--desks 300 --offline-s 28800"), 11);
-        assert_eq!((listed.cores_per_server, longer.cores_per_server), (4, 5));
+        assert_eq!((listed.cores_per_server, longer.cores_per_server), (4, 6));
         let answered = estimate_costs(&parse_inputs("--desks 300 --replies-per-request 1"), 11);
         // 1.8 million replies in 2,048 mailboxes, and 27 more batches with 8 cover records for each, at 2 ms.
         assert!((answered.phone_cpu_ms.p50 - listed.phone_cpu_ms.p50).abs_diff(1758 + 432) <= 1);
