@@ -25,6 +25,8 @@ const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 
 enum Action {
     Answer(Result<HttpResponse, StatusCode>),
+    /// Follows the request's body. An earlier answer resets the stream, which curl takes for an error.
+    AnswerVisitor(HttpResponse),
     /// Holds the path, with any query.
     CallService(String),
 }
@@ -55,6 +57,15 @@ impl Listener {
                 let answer = answer.unwrap_or_else(HttpResponse::from_status);
                 responder.finish_response(answer, reservation);
             }
+            Action::AnswerVisitor(answer) => {
+                let limit_bytes = self.limits.max_request_bytes;
+                tokio::spawn(async move {
+                    let _ =
+                        read_body(body, limit_bytes, Some(&mut reservation), Some(stall_timeout))
+                            .await;
+                    responder.finish_response(answer, reservation);
+                });
+            }
             Action::CallService(path) => {
                 let serve =
                     self.clone().serve_request(path, body, responder, reservation, stall_timeout);
@@ -79,7 +90,7 @@ impl Listener {
             _ => return call_service(head.uri.path_and_query().map(|path| path.as_str())),
         };
         let Some(session) = read_session(head) else {
-            return Action::Answer(Ok(website.answer_visitor(&head.method)));
+            return Action::AnswerVisitor(website.answer_visitor(&head.method));
         };
         if let Some(route) = head.headers.get(ROUTE_HEADER) {
             return call_service(route.to_str().ok());

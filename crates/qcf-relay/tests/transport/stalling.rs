@@ -30,9 +30,9 @@ use crate::{
 
 /// Enough operations that the healthy relay is the last choice of one.
 const OPERATION_COUNT: usize = 24;
-const WAIT_NOTICE: [u8; 7] = [0x15, 3, 3, 0, 2, 1, 0x5a];
+const WAIT_NOTICE: [u8; 3] = [0x16, 3, 3];
 /// Holds a relay's handshake and greeting, and no response.
-const HANDSHAKE_BYTES: u64 = 1500;
+const HANDSHAKE_BYTES: u64 = 3000;
 
 /// Greets like a real relay, and answers every request with 240 kB of zeros.
 struct JunkRelay(RelayGreeting);

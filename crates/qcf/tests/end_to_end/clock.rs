@@ -1,12 +1,12 @@
 //! Clients whose clock is wrong, through libfaketime.
 
-use std::{fs, process::Command};
+use std::{fs, net::TcpStream, process::Command};
 
 use qcf::runtime::get_unix_time_ms;
 use qcf_relay::RelayConfig;
 use serde_json::Value;
 
-use crate::harness::{TestClient, TestCluster, run_program};
+use crate::harness::{TestClient, TestCluster, run_program, wait_until};
 
 const DAY_S: i64 = 86_400;
 /// Debian's, in which the loader expands `$LIB`. The program `faketime` fails if a killed process with
@@ -89,6 +89,7 @@ fn certificate_of_a_relay_is_accepted_whatever_the_clock_and_only_from_a_named_a
     fs::write(relay.get_config_file(), toml::to_string(&config).unwrap()).unwrap();
     relay.kill().unwrap();
     cluster.start_relay(0).unwrap();
+    wait_until("the relay listens", || TcpStream::connect(config.listen).is_ok());
 
     let mut client = cluster.create_client("reader");
     let mut table: toml::Table = fs::read_to_string(&client.network_file).unwrap().parse().unwrap();
