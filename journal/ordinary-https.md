@@ -28,3 +28,20 @@ that no result depends on the device's clock.
   X25519MLKEM768 and P-384. The relay answered with a HelloRetryRequest, which the test of the first flight caught. Relays now take the hybrid share.
 - AWS-LC generates both of those keys with its own generator, whose first call costs a phone about 100 ms. So the client makes the ML-KEM key with `ml-kem`,
   and the P-384 key from the system's random bytes.
+
+## Measurements
+
+`qcf-lab phone --records 200 --servers 4`, with a wrapper that gave the new build one relay in each of four setups in turn. The old build is the release
+0.3.0 with its cluster's relays, and the new one a debug build. The chain has 2.6 kB, with RSA-2048 keys. The machine had a load of 60 to 200 on 32 cores, so
+the reference phone's times are noisy, and only differences of a round trip mean anything. The slow link has 1 Mbit/s and 600 ms, without loss.
+
+| Setup | Round trips before the first request | Reference phone: median (range) in ms | Slow link | Link bytes down / up, reference phone |
+|---|---|---|---|---|
+| 0.3.0; 20 and 16 runs | 2 | 1,048 (829 to 1,383) | 3,946 (3,891 to 4,002) | 123.3 / 3.7 kB |
+| By address; 5 and 4 runs, as below | 2 | 1,068 (999 to 1,206) | 3,948 (3,896 to 3,997) | 125.2 / 5.3 kB |
+| By URL, with the chain | 2 | 1,089 (827 to 1,455) | 3,809 (3,805 to 3,887) | 127.6 / 5.7 kB |
+| Behind nginx 1.22 | 3 | 1,140 (1,071 to 1,384) | 4,260 (4,189 to 4,379) | 128.2 / 5.3 kB |
+| By URL, through tinyproxy at the far end of the link | 3 | 1,450 (1,269 to 1,678) | 5,007 (4,866 to 5,126) | 93.9 / 5.0 kB |
+
+The proxy costs more than its round trip. The probable cause is that a client behind a proxy asks for no padding, and that tinyproxy uses CUBIC. The relay's CPU time for the
+larger handshake was not measured.

@@ -87,7 +87,8 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             network_toml=NETWORK_TOML,
             profile_directory=str(self.directory / name),
             passphrase=passphrase,
-            socks5_proxy=proxy,
+            socks5_proxy=None if "://" in (proxy or "") else proxy,
+            proxy_url=proxy if "://" in (proxy or "") else None,
         )
         return await qcf.Client.open(config)
 
@@ -474,6 +475,16 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await source.get_socks5_proxy(), proxy)
         await source.remove_socks5_proxy()
         self.assertIsNone(await source.get_socks5_proxy())
+
+    async def test_profile_keeps_an_http_proxy_and_hides_its_password(self) -> None:
+        await self.open_client("source", proxy="http://ada:secret@127.0.0.1:9")
+        source = await self.open_client("source")
+        self.assertEqual(await source.get_proxy_url(), "http://127.0.0.1:9")
+        self.assertIsNone(await source.get_socks5_proxy())
+        await source.remove_proxy()
+        self.assertIsNone(await source.get_proxy_url())
+        with self.assertRaisesRegex(qcf.QcfError.InvalidInput, "proxy_url"):
+            await self.open_client("source", proxy="ftp://127.0.0.1:9")
 
     async def test_secret_does_not_open_an_unencrypted_profile(self) -> None:
         await self.open_client("unencrypted")
