@@ -1,4 +1,4 @@
-# privacy-15: a locked profile can show that a block holds received messages (open)
+# privacy-15: a locked profile can show that a block holds received messages
 
 **Found by** a model-run test of a lead.
 
@@ -43,10 +43,25 @@ Neither layout helps [known-2](bug-known-2.md). Pages and messages still share o
 
 **Left to try.** The other file, together with a commit that adds its blocks one at a time, and a command that makes a backup.
 
-**Test.** `locked_profile_does_not_show_that_a_fetch_has_added_a_block` in `qcf-client` is expected to fail.
-
 ## After reads stopped waiting for commits
 
 A rewrite was rejected above because its lock delays polls. [Reads now ignore the lock](profile-locks.md), so it was considered again, on paper only. A `VACUUM` after such a fetch would pass the test and still leak:
 SQLite counts rewrites in its schema cookie, and a sender's file, which is never rewritten, has another layout. Rewriting at every new block costs the whole file for each 35 messages, in memory too.
 What seems sound is to add spare blocks in geometric steps, whichever kind needs one, and to rewrite the file and reset the cookie at each step. That was not built.
+
+## The fix
+
+The file is now rewritten after every change in its set of blocks, whichever kind of block changed, once its page queue is empty. That answers the three objections above:
+
+| Objection | Answer |
+|---|---|
+| A sender's file is never rewritten | It is, at each new block and at its creation |
+| The schema cookie counts rewrites | The commit that adds a block sets the cookie to 1000, and `VACUUM` makes it 1001. So it is also the durable mark of a pending rewrite |
+| Each new block costs the whole file | Only files of up to 128 blocks are rewritten. A larger one would need over 10,000 sent notes, so its size alone shows an inbox |
+
+Spare blocks in geometric steps were set aside. Taking a spare renames a row, and the index's pages then show whether queued pages were there at that moment. Fixed names for the rows would need a new format.
+
+**What remains.** A file that is taken between an interrupted fetch and the next one still shows where its new blocks came from.
+
+**Tests.** `locked_profile_does_not_show_that_a_fetch_has_added_a_block` in `qcf-client` was the expected failure. `blocks_of_a_fetch_leave_the_same_layout_as_blocks_of_sends` in `qcf-profile` compares the
+header, the pointer map and the table's page headers of two files.

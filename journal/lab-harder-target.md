@@ -40,6 +40,6 @@ report warned about both the generator and the phones' host, so these times show
 
 In `eviction`, the first write came 5.7 s after the quorum's return, and all servers voted after 1.8 s.
 
-All three clusters had their longest gap in receipts outside an outage between 115 and 117 s, so the machine is the probable cause of the violation.
+All three clusters had their longest gap in receipts outside an outage between 115 and 117 s, so the machine is the probable cause of the violation. A repeat of `shutdown` had none, and took 33.7 / 35.7 s for 3.03 MB.
 
 The baseline of c5475ac7 has not been measured, and no profile has run at full size.

@@ -40,7 +40,17 @@ Each write covers the whole journal. While views end without any finalization it
 | 0.3.0 | 44 | 308 | 7 |
 | Two copies | 41 | 246 | 6 |
 
-The table is of the design with two copies. With pairs, a vote waits for one round of syncs, a process has one more thread, and one more triple of faults goes unnoticed: the destruction of both newest copies and a power loss that outdates the sequence file, which looks like a torn pair. No view creates or removes a file. Block latency was not measured, and the view counts say nothing about it: the second build was a debug build. The commit before the change is 84d48077, and the one after is 09ada847.
+The table is of the design with two copies. With pairs, a vote waits for one round of syncs, a process has one more thread, and one more triple of faults goes unnoticed: the destruction of both newest copies and a power loss that outdates the sequence file, which looks like a torn pair. No view creates or removes a file. The view counts say nothing about latency: the second build was a debug build. The commit before the change is 84d48077, and the one after is 09ada847.
+
+`storm --scale 0.1` with 40 servers, `--rtt-ms 100 --direct-backlog` and no cover, 22ce8ca5 alternately with c5475ac7 on an idle machine with 32 cores, seeds 1041 to 1043:
+
+| Measure | 0.3.0 | Pairs of copies |
+|---|---|---|
+| Interval between blocks | 146.6, 145.9 and 146.2 ms | 142.9, 142.5 and 146.9 ms |
+| CPU time | | 0.7% more |
+| Longest gap between blocks, at the kill | 0.6 s | 1.06 s once, which was not traced |
+
+No run had a violation. That disk syncs in 0.1 ms, so [stall-1](bug-stall-1.md) has the cost on a slow one, and the syncs that were then removed.
 
 ## Tests
 

@@ -18,6 +18,8 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct CertificateCache {
     finalized_view: u64,
+    /// The highest view with a verified finalization, which the engine may not have processed yet.
+    decided_view: u64,
     by_view: BTreeMap<u64, Vec<(VoteSubject, EngineCertificate)>>,
 }
 
@@ -38,6 +40,9 @@ impl CertificateCache {
         subject: VoteSubject,
         certificate: &EngineCertificate,
     ) {
+        if matches!(subject, VoteSubject::Finalize { .. }) {
+            self.decided_view = view.max(self.decided_view);
+        }
         if view > self.finalized_view && self.get_certificate(view, &subject).is_none() {
             self.by_view.entry(view).or_default().push((subject, certificate.clone()));
         }
@@ -45,6 +50,11 @@ impl CertificateCache {
 
     pub(crate) fn get_finalized_view(&self) -> u64 {
         self.finalized_view
+    }
+
+    /// Once true, it stays true.
+    pub(crate) fn is_decided(&self, view: u64) -> bool {
+        view <= self.decided_view
     }
 
     pub(crate) fn record_finalization(&mut self, view: u64) {

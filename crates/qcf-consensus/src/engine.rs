@@ -372,6 +372,11 @@ impl Engine {
         self.router.lock().is_peer_down(peer, now)
     }
 
+    pub fn list_down_peers(&self, now: SystemTime) -> Signers {
+        let servers = 0..self.scheme.participants().len() as ServerIndex;
+        servers.filter(|&peer| self.is_peer_down(peer, now)).collect()
+    }
+
     /// Returns a view above which this server has cast no finalize vote in the epoch. Returns `None`
     /// behind the fence, and until the journal is replayed.
     pub fn get_finalize_bound(&self) -> Option<u64> {

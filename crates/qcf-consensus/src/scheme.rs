@@ -273,6 +273,10 @@ impl certificate::Scheme for Scheme {
         if !self.can_sign(view) || !self.0.cast_votes.permits(view, subject) {
             return None;
         }
+        // With a sync for each needless vote, a server with a slow disk would never catch up.
+        if self.lock_certificates().is_decided(view) {
+            return None;
+        }
         if matches!(subject, VoteSubject::Finalize { .. }) {
             self.0.finalize_bound.include_view(view);
         }

@@ -46,7 +46,13 @@ pub(crate) fn create_file(
     remove_orphaned_journal(directory)?;
 
     let file = tempfile::Builder::new().prefix(TEMPORARY_FILE_PREFIX).tempfile_in(directory)?;
-    create_schema(&connect_to_new_file(file.path())?, cipher, schema)?;
+    let connection = connect_to_new_file(file.path())?;
+    create_schema(&connection, cipher, schema)?;
+    // It then has the layout of a used file with as many blocks.
+    if cipher.is_encrypted() {
+        connection.execute_batch("VACUUM")?;
+    }
+    drop(connection);
     randomize_change_counter(file.as_file())?;
     match file.persist_noclobber(directory.join(FILE_NAME)) {
         // A concurrent command created the profile first.

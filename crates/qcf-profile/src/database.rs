@@ -165,13 +165,17 @@ impl Database {
             let body = body.take_if(|_| !transaction.has_deferred_changes());
             body.map(|body| body(transaction)).transpose()
         });
-        match (result?, body) {
-            (Some(value), _) => Ok(value),
+        let value = match (result?, body) {
+            (Some(value), _) => value,
             (None, body) => {
                 let _ = self.apply_deferred_changes(None);
-                self.run_transaction(behavior, body.expect("the first transaction has not run it"))
+                self.run_transaction(behavior, body.expect("the first transaction has not run it"))?
             }
+        };
+        if matches!(behavior, TransactionBehavior::Immediate) {
+            self.normalize_changed_layout();
         }
+        Ok(value)
     }
 
     /// Commits if `body` succeeds. After any error but [`NotDurable`], nothing has
@@ -301,19 +305,20 @@ impl Database {
         Ok((std::mem::replace(&mut self.shared.cipher.lock(), cipher), is_durable))
     }
 
-    /// Rewrites an encrypted file, so that its row ids and its allocation of pages depend on the
-    /// number of its rows alone. A failure changes nothing, and must not hide the preceding commit.
-    fn normalize_layout(&mut self) {
-        if self.shared.cipher.lock().is_encrypted() {
-            let _ = self.run_transaction(TransactionBehavior::Immediate, |it| it.renumber_rows());
-            let _ = self.rewrite_file();
-        }
+    pub fn is_encrypted(&self) -> bool {
+        self.shared.cipher.lock().is_encrypted()
     }
 
-    fn rewrite_file(&self) -> StorageResult<()> {
+    pub fn get_connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    /// Every rewritten file has the same root pages, which a connection may thus keep for a
+    /// `schema_version` that recurs.
+    pub fn rewrite_file(&self) -> StorageResult<()> {
         self.shared.location.check_identity()?;
         let _guard = LateWriteGuard::new(&self.shared.location);
-        Ok(self.connection.execute_batch("VACUUM")?)
+        Ok(self.connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM")?)
     }
 
     /// Shrinks the file if it has many free pages.
@@ -328,7 +333,6 @@ impl Database {
             })?;
         } else {
             // A file that was created as version 1 needs one rewrite.
-            self.connection.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
             self.rewrite_file()?;
         }
         Ok(())

@@ -16,6 +16,7 @@ mod directory_lock;
 mod disk_error;
 mod error;
 mod journal;
+mod layout;
 mod lock_wait;
 mod manifest;
 mod packed_table;

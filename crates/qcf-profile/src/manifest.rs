@@ -14,6 +14,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::{
     ProfileErrorKind, StorageResult, Transaction,
+    blocks::BLOCK_TABLE,
     transaction::{describe_damage, encode},
 };
 
@@ -32,6 +33,8 @@ pub(crate) struct Manifest {
     /// The rows of each table, in the order of first insertion.
     tables: BTreeMap<String, LinkedHashMap<RowIndex, RowVersion>>,
     is_changed: bool,
+    /// Whether a block was added or removed.
+    has_new_layout: bool,
     /// That of the stored value which was loaded.
     pub version: Option<RowVersion>,
 }
@@ -39,7 +42,8 @@ pub(crate) struct Manifest {
 impl Manifest {
     fn add_row(&mut self, table: &str, index: RowIndex, sealed: &[u8]) -> StorageResult<()> {
         let version = *sealed.first_chunk().ok_or_else(|| describe_damage(table))?;
-        self.tables.entry(table.to_owned()).or_default().replace(index, version);
+        let previous = self.tables.entry(table.to_owned()).or_default().replace(index, version);
+        self.has_new_layout |= previous.is_none() && table == BLOCK_TABLE;
         self.is_changed = true;
         Ok(())
     }
@@ -80,6 +84,7 @@ impl Transaction<'_> {
             return Ok(false);
         }
         manifest.is_changed = true;
+        manifest.has_new_layout |= table == BLOCK_TABLE;
         match self.inner.prepare_cached("DELETE FROM entry WHERE key = ?")?.execute([index])? {
             0 => Err(describe_missing_row(table)),
             _ => Ok(true),
@@ -126,9 +131,12 @@ impl Transaction<'_> {
 
     pub(crate) fn write_manifest(&self) -> StorageResult<()> {
         let Some(manifest) = self.cache.manifest.get() else { return Ok(()) };
-        let Manifest { tables, is_changed, .. } = &mut *manifest.borrow_mut();
+        let Manifest { tables, is_changed, has_new_layout, .. } = &mut *manifest.borrow_mut();
         if !std::mem::take(is_changed) {
             return Ok(());
+        }
+        if std::mem::take(has_new_layout) && self.cipher.is_encrypted() {
+            self.mark_layout_changed()?;
         }
         // The manifest's size must not show a table that once had rows.
         tables.retain(|_, rows| !rows.is_empty());
@@ -162,8 +170,8 @@ impl Transaction<'_> {
         let tables = stored.into_iter().map(|(name, rows)| (name, rows.into_iter().collect()));
         let manifest = Manifest {
             tables: tables.collect(),
-            is_changed: false,
             version: sealed.first_chunk().copied(),
+            ..Manifest::default()
         };
         Ok(self.cache.manifest.get_or_init(|| RefCell::new(manifest)).borrow_mut())
     }

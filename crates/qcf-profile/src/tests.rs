@@ -59,14 +59,14 @@ pub fn open_storage(directory: impl AsRef<Path>) -> Storage {
     open_with_secret(directory.as_ref(), None).unwrap()
 }
 
-fn open_with_secret(
+pub fn open_with_secret(
     directory: &Path,
     secret: Option<ProfileSecret>,
 ) -> Result<Storage, crate::ProfileError> {
     Storage::open(directory.into(), secret, Storage::exists(directory), Arc::new(TestSchema))
 }
 
-fn list_rows(storage: &Storage) -> Vec<Row> {
+pub fn list_rows(storage: &Storage) -> Vec<Row> {
     storage.read(|transaction| transaction.list()).unwrap()
 }
 

@@ -222,16 +222,6 @@ impl Transaction<'_> {
         Ok(self.inner.pragma_update(None, "user_version", self.schema.get_format_version())?)
     }
 
-    /// Closes the gaps that deleted rows have left in the row ids.
-    pub(crate) fn renumber_rows(&self) -> StorageResult<()> {
-        let mut select = self.inner.prepare("SELECT id FROM entry ORDER BY id")?;
-        let ids: Vec<i64> = select.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-        for (new_id, id) in (1..).zip(ids).filter(|(new_id, id)| new_id != id) {
-            self.inner.execute("UPDATE entry SET id = ? WHERE id = ?", [new_id, id])?;
-        }
-        Ok(())
-    }
-
     fn get_index<E: Entry>(&self, key: &E::Key) -> RowIndex {
         self.cipher.derive_index(E::TABLE, &encode(key))
     }

@@ -214,7 +214,6 @@ async fn upgrade_repairs_a_damaged_structure_and_hides_no_reply() {
 
 /// journal/bug-privacy-15.md
 #[tokio::test]
-#[should_panic(expected = "the row ids have a gap")]
 async fn locked_profile_does_not_show_that_a_fetch_has_added_a_block() {
     let simulation = Simulation::new(4);
     let user = User::register(&simulation, &get_ada());

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_formatting::hex;
 use commonware_runtime::Error;
 
-use super::count_votes;
+use super::{count_votes, pages::extract_urgent_entries};
 
 /// The engine's page of a view is mostly zeros, so only the chunks with other bytes are stored.
 const CHUNK_SIZE: usize = 64;
@@ -184,11 +184,13 @@ impl JournalContent {
     ) -> Result<(), Error> {
         let blob = self.get_blob(handle)?;
         let mut bytes = blob.to_bytes();
-        let vote_count = count_votes(&bytes);
+        let (vote_count, urgent_entries) = (count_votes(&bytes), extract_urgent_entries(&bytes));
         change(&mut bytes);
         *blob = SparseBytes::from_bytes(&bytes);
         self.has_pending_vote |= count_votes(&bytes) > vote_count;
-        self.pending_write_count = self.pending_write_count.max(1);
+        if urgent_entries.is_none() || extract_urgent_entries(&bytes) != urgent_entries {
+            self.pending_write_count = self.pending_write_count.max(1);
+        }
         Ok(())
     }
 

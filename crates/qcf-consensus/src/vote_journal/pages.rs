@@ -14,11 +14,36 @@ pub(crate) const PAGE_PAYLOAD_SIZE: usize = PAGE_SIZE - 2 * SLOT_SIZE;
 
 /// The engine stores only its own votes.
 pub(crate) fn count_votes(pages: &[u8]) -> usize {
-    let mut entries = Bytes::from_iter(pages.as_chunks().0.iter().flat_map(get_payload).copied());
+    let mut entries = concatenate_payloads(pages);
     let is_vote = |entry: &Artifact<_, _>| {
         matches!(entry, Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_))
     };
     std::iter::from_fn(|| read_entry(&mut entries)).filter(is_vote).count()
+}
+
+/// Returns the entries of `pages` that must be on disk before the engine continues: all but those that only
+/// end a view. A server that loses one is where it would be had the power failed before its arrival, and
+/// the write of its next vote includes them. Returns `None` unless all of `pages` is understood.
+pub(super) fn extract_urgent_entries(pages: &[u8]) -> Option<Vec<u8>> {
+    let (whole_pages, partial_page) = pages.as_chunks();
+    if !partial_page.is_empty() || whole_pages.iter().any(|page| get_payload(page).is_empty()) {
+        return None;
+    }
+    let (mut entries, mut urgent) = (concatenate_payloads(pages), Vec::new());
+    while !entries.is_empty() {
+        let start = entries.clone();
+        match read_entry(&mut entries)? {
+            Artifact::Notarization(_)
+            | Artifact::Nullification(_)
+            | Artifact::Certification(..) => {}
+            _ => urgent.extend(&start[..start.len() - entries.len()]),
+        }
+    }
+    Some(urgent)
+}
+
+fn concatenate_payloads(pages: &[u8]) -> Bytes {
+    Bytes::from_iter(pages.as_chunks().0.iter().flat_map(get_payload).copied())
 }
 
 pub(super) fn read_entry(entries: &mut Bytes) -> Option<Artifact<Scheme, sha256::Digest>> {

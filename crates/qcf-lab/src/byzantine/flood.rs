@@ -60,7 +60,7 @@ fn create_messages(tip: &Tip) -> Vec<(Channel, Bytes)> {
     let query = match rng.random_range(0..3) {
         0 => Query::Status { epoch: header.epoch },
         1 => Query::Summary,
-        _ => Query::Blocks { digest: header.compute_digest(), above_height: 0 },
+        _ => Query::Blocks { digest: header.compute_digest(), above_height: 0, known_block: None },
     };
     let mut messages = vec![
         (Channel::Proposals, encode_message(&ProposalMessage::Whole(block.into()))),

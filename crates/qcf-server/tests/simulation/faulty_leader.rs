@@ -127,7 +127,7 @@ fn create_empty_block(header: Header) -> Arc<Block> {
 }
 
 fn send_block_query(cluster: &Cluster, digest: Digest) {
-    let query = Query::Blocks { digest, above_height: u64::MAX };
+    let query = Query::Blocks { digest, above_height: u64::MAX, known_block: None };
     cluster.peers.lock().deliver_message(Message {
         sender: FAULTY_SERVER,
         recipient: VOTER,

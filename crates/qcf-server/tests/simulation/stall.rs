@@ -6,7 +6,6 @@ use qcf_testing::{cluster::Setup, limits::MAX_STALL_MS};
 
 /// See `journal/bug-stall-1.md`.
 #[test]
-#[should_panic(expected = "no commit for")]
 fn one_slow_disk_in_a_bare_quorum_stops_no_commits() {
     Setup::new(7).run(async |cluster| {
         cluster.peers.lock().conditions.delay_ms = 48..=52;

@@ -156,9 +156,11 @@ impl FloodKind {
             Self::EmptyPendingMessages => pending(PendingMessage::default()),
             Self::OneRecordPageQueries => query(Query::Pages(create_page_requests(cluster)?)),
             Self::SummaryQueries => query(Query::Summary),
-            Self::BlockQueries => {
-                query(Query::Blocks { digest: header.compute_digest(), above_height: 0 })
-            }
+            Self::BlockQueries => query(Query::Blocks {
+                digest: header.compute_digest(),
+                above_height: 0,
+                known_block: None,
+            }),
             Self::AttestationQueries => query(Query::Attestation(Statement {
                 epoch: header.epoch,
                 nonce_root: header.parent,

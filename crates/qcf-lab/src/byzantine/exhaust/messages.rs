@@ -157,7 +157,9 @@ impl<'a> MessageBuilder<'a> {
             }
             Small::PagesQuery => encode_query(Query::Pages(self.create_page_requests()?)),
             Small::SummaryQuery => encode_query(Query::Summary),
-            Small::BlocksQuery => encode_query(Query::Blocks { digest, above_height: 0 }),
+            Small::BlocksQuery => {
+                encode_query(Query::Blocks { digest, above_height: 0, known_block: None })
+            }
             // The response holds the transition to the latest epoch.
             Small::StatusQuery => {
                 encode_query(Query::Status { epoch: self.epoch.saturating_sub(1) })

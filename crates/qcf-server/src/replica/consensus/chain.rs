@@ -60,6 +60,12 @@ impl Chain {
         &self.committed
     }
 
+    /// Returns the latest uncommitted block that is here with all its ancestors.
+    pub fn get_last_executed_block(&self) -> Option<Digest> {
+        let blocks = self.executed.iter().map(|(digest, it)| (it.block.header.view, *digest));
+        blocks.max().map(|(_, digest)| digest)
+    }
+
     pub fn get_index(&self) -> &RecordIndex {
         &self.index
     }

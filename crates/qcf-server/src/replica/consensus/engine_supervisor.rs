@@ -26,7 +26,7 @@ pub struct EngineSupervisor {
     timeout_scaler: TimeoutScaler,
     /// The highest view that an engine of this epoch has entered.
     view: u64,
-    /// When `view` began, and when its proposal arrived. Only the log uses them.
+    /// When `view` began, and when its proposal arrived.
     view_start_ms: Option<u64>,
     proposal_arrival_ms: Option<u64>,
     /// That of the highest view of this epoch.
@@ -108,7 +108,7 @@ impl EngineSupervisor {
         self.timeout_scaler.get_factor()
     }
 
-    /// Returns the views that have ended since the last finalization or change of the timeouts.
+    /// Returns the views that have ended since the last finalization.
     pub fn get_failed_view_count(&self) -> u64 {
         self.timeout_scaler.get_failed_view_count()
     }
@@ -194,7 +194,11 @@ impl EngineSupervisor {
         // After a pause, the engine would work through every queued view, with a sync for each, and
         // vote in none that matters. A new one starts at the committed state and ignores them.
         self.is_lagging = committed_view > self.view + LOOKAHEAD_VIEW_COUNT;
-        if self.timeout_scaler.adjust_factor(fault_limit, to_ms(time.timeouts.round_trip)) {
+        let engine = self.engine.as_ref().map(|(_, engine)| engine);
+        let down_servers = engine.map(|it| it.list_down_peers(to_system_time(time.now_ms)));
+        let (down_servers, round_trip_ms) =
+            (down_servers.unwrap_or_default(), to_ms(time.timeouts.round_trip));
+        if self.timeout_scaler.adjust_factor(fault_limit, down_servers, round_trip_ms) {
             tracing::warn!(
                 factor = self.timeout_scaler.get_factor(),
                 "changed the consensus timeouts; round_trip_ms may be too low"
@@ -225,21 +229,17 @@ impl EngineSupervisor {
                 self.proposal_arrival_ms = Some(time.now_ms);
             }
             EngineEvent::Notarized { view, block, signers } => {
-                let is_timely = view >= self.view && !self.has_nullified(view);
-                if !is_timely {
-                    self.log_failed_view(view, true, time);
+                if self.has_nullified(view) {
+                    self.record_timeout(view, true, time);
                 }
                 self.leave_view(view, time);
-                if is_timely {
-                    self.timeout_scaler.mark_view_timely();
-                }
                 if self.last_notarization.is_none_or(|last| last.view < view) {
                     self.last_notarization = Some(Notarization { view, block, signers });
                     self.timeout_scaler.record_notarization(view, time.now_ms);
                 }
             }
             EngineEvent::Nullified { view } => {
-                self.log_failed_view(view, false, time);
+                self.record_timeout(view, false, time);
                 self.leave_view(view, time);
             }
             EngineEvent::Finalized { block, certificate } => {
@@ -290,14 +290,18 @@ impl EngineSupervisor {
         })
     }
 
-    /// Logs the end of the current view after a timeout, unless its leader is down. With `is_notarized`,
+    /// Records the end of the current view after a timeout, unless its leader is down. With `is_notarized`,
     /// this server was too slow to vote for its finalization.
-    fn log_failed_view(&self, view: u64, is_notarized: bool, time: &Time) {
+    fn record_timeout(&mut self, view: u64, is_notarized: bool, time: &Time) {
         let Some(((_, engine), start_ms)) = self.engine.as_ref().zip(self.view_start_ms) else {
             return;
         };
         let leader = engine.get_leader(view);
         if view == self.view && !engine.is_peer_down(leader, to_system_time(time.now_ms)) {
+            // A view that ends sooner was replayed from the journal, or had failed before this server came.
+            if time.now_ms >= start_ms + to_ms(time.timeouts.round_trip) {
+                self.timeout_scaler.record_timeout(leader);
+            }
             tracing::info!(
                 view,
                 leader,
@@ -372,16 +376,21 @@ mod tests {
                 [scenario.reconcile_engine(Some(3)), scenario.reconcile_engine(Some(3))],
                 [3, 3]
             );
-            for view in 1..=7 {
-                scenario
-                    .supervisor
-                    .handle_event(EngineEvent::Nullified { view }, &scenario.fixture.time);
+            // Views that end at once, as in a replay, lengthen no timeout.
+            for (views, duration_ms) in [(1..=8, 0), (9..=16, 100)] {
+                scenario.supervisor.check_progress(0, 1, &scenario.fixture.time);
+                assert_eq!(scenario.reconcile_engine(Some(3)), 3);
+                for view in views {
+                    scenario.fixture.time.now_ms += duration_ms;
+                    let event = EngineEvent::Nullified { view };
+                    scenario.supervisor.handle_event(event, &scenario.fixture.time);
+                }
             }
             scenario.supervisor.check_progress(0, 1, &scenario.fixture.time);
             assert_eq!(scenario.reconcile_engine(Some(3)), 4);
             assert_eq!(
                 (scenario.supervisor.get_view(), scenario.supervisor.get_timeout_factor()),
-                (8, 2)
+                (17, 2)
             );
         });
     }

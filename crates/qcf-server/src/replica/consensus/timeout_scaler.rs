@@ -8,8 +8,11 @@
 //! is fast again. The time from a view's notarization to its finalization shows that: it is one hop
 //! of votes, whatever the leader waited for, and faulty servers can at most double it.
 
-use super::block_builder::USUAL_VIEW_GAP;
+use qcf_protocol::{ServerIndex, Signers};
 
+/// The timeouts that each doubling needs, times the factor. With fewer, a passing fault would lengthen
+/// what the next faulty leaders cost.
+const MIN_TIMEOUT_COUNT: u64 = 4;
 const MAX_FACTOR: u32 = 16;
 /// The timed finalizations whose slowest decides whether the timeouts shrink.
 const SAMPLE_COUNT: u32 = 16;
@@ -18,10 +21,12 @@ const RECOVERY_FINALIZATION_COUNT: u32 = 256;
 
 pub struct TimeoutScaler {
     factor: u32,
-    /// The views that ended since the last finalization or change of `factor`.
+    /// The views that ended since the last finalization.
     failed_view_count: u64,
-    /// Those of them that were notarized before this server voted to nullify them.
-    timely_view_count: u64,
+    /// Those of them that timed out under this `factor`, although their leader was up.
+    timeout_count: u64,
+    /// The leaders of those.
+    late_leaders: Signers,
     /// The finalizations since `factor` changed.
     finalization_count: u32,
     /// The latest notarized view, and when its notarization arrived.
@@ -36,7 +41,8 @@ impl Default for TimeoutScaler {
         Self {
             factor: 1,
             failed_view_count: 0,
-            timely_view_count: 0,
+            timeout_count: 0,
+            late_leaders: Signers::default(),
             finalization_count: 0,
             notarization: None,
             sample_count: 0,
@@ -58,9 +64,10 @@ impl TimeoutScaler {
         self.failed_view_count += 1;
     }
 
-    /// The view of the last [`Self::record_view`] was notarized before this server's timeout.
-    pub fn mark_view_timely(&mut self) {
-        self.timely_view_count += 1;
+    /// A view has timed out at this server, although `leader` is up.
+    pub fn record_timeout(&mut self, leader: ServerIndex) {
+        self.timeout_count += 1;
+        self.late_leaders.insert(leader);
     }
 
     pub fn record_notarization(&mut self, view: u64, now_ms: u64) {
@@ -72,17 +79,24 @@ impl TimeoutScaler {
             self.sample_count = self.sample_count.saturating_add(1);
             self.max_vote_delay_ms = self.max_vote_delay_ms.max(now_ms.saturating_sub(time_ms));
         }
-        (self.failed_view_count, self.timely_view_count) = (0, 0);
+        (self.failed_view_count, self.timeout_count) = (0, 0);
+        self.late_leaders = Signers::default();
         self.finalization_count = self.finalization_count.saturating_add(1);
     }
 
-    /// Doubles the factor once more views have timed out than `fault_limit` leaders explain,
-    /// and lowers it once votes arrive within a smaller multiple of `round_trip_ms`. Returns whether
-    /// it changed.
-    pub fn adjust_factor(&mut self, fault_limit: usize, round_trip_ms: u64) -> bool {
-        let timeout_count = self.failed_view_count - self.timely_view_count;
-        // The order is reshuffled, so the faulty leaders can end one rotation and start the next.
-        let factor = if timeout_count > 2 * fault_limit as u64 + 2 * USUAL_VIEW_GAP {
+    /// Doubles the factor once the leaders that timed out and `down_servers` are more than `fault_limit`,
+    /// so that one of them is honest. Lowers it once votes arrive within a smaller multiple of
+    /// `round_trip_ms`. Returns whether it changed.
+    pub fn adjust_factor(
+        &mut self,
+        fault_limit: usize,
+        down_servers: Signers,
+        round_trip_ms: u64,
+    ) -> bool {
+        let suspects = Signers::from_iter(self.late_leaders.iter().chain(down_servers.iter()));
+        let factor = if self.timeout_count >= MIN_TIMEOUT_COUNT * u64::from(self.factor)
+            && suspects.get_count() > fault_limit
+        {
             (2 * self.factor).min(MAX_FACTOR)
         } else if self.finalization_count >= RECOVERY_FINALIZATION_COUNT {
             self.factor.div_ceil(2)
@@ -96,7 +110,8 @@ impl TimeoutScaler {
         } else {
             return false;
         };
-        std::mem::replace(self, Self { factor, ..Self::default() }).factor != factor
+        let next = Self { factor, failed_view_count: self.failed_view_count, ..Self::default() };
+        std::mem::replace(self, next).factor != factor
     }
 }
 
@@ -107,16 +122,27 @@ mod tests {
     #[test]
     fn timeouts_grow_only_beyond_what_faulty_leaders_explain_and_shrink_again() {
         let mut scaler = TimeoutScaler::default();
-        (0..30).for_each(|_| scaler.record_view());
-        assert!(!scaler.adjust_factor(13, 100));
-        scaler.record_view();
-        assert!(scaler.adjust_factor(13, 100));
-        assert!(!scaler.adjust_factor(13, 100));
+        (0..100).for_each(|view| scaler.record_timeout(view % 13));
+        assert!(!scaler.adjust_factor(13, Signers::default(), 100));
+        assert!(!scaler.adjust_factor(13, Signers::from_iter(0..13), 100));
+        scaler.record_timeout(13);
+        assert!(scaler.adjust_factor(13, Signers::default(), 100));
+        assert!(!scaler.adjust_factor(13, Signers::default(), 100));
         assert_eq!(scaler.get_factor(), 2);
         (0..RECOVERY_FINALIZATION_COUNT)
             .for_each(|view| scaler.record_finalization(view.into(), 0));
-        assert!(scaler.adjust_factor(13, 100));
+        assert!(scaler.adjust_factor(13, Signers::default(), 100));
         assert_eq!(scaler.get_factor(), 1);
+    }
+
+    #[test]
+    fn servers_that_are_down_count_among_the_faulty_leaders() {
+        let (mut scaler, down_servers) = (TimeoutScaler::default(), Signers::from_iter(27..40));
+        (0..3).for_each(|_| scaler.record_timeout(0));
+        assert!(!scaler.adjust_factor(13, down_servers, 100));
+        scaler.record_timeout(1);
+        assert!(!scaler.adjust_factor(13, Signers::from_iter(29..40), 100));
+        assert!(scaler.adjust_factor(13, down_servers, 100));
     }
 
     #[test]
@@ -124,12 +150,12 @@ mod tests {
         let mut scaler = TimeoutScaler { factor: MAX_FACTOR, ..TimeoutScaler::default() };
         for (slowest_delay_ms, expected_factor) in [(900, 16), (350, 4), (5000, 4), (50, 1)] {
             for view in 0..SAMPLE_COUNT.into() {
-                assert!(!scaler.adjust_factor(13, 100));
+                assert!(!scaler.adjust_factor(13, Signers::default(), 100));
                 scaler.record_notarization(view, 1000);
                 scaler
                     .record_finalization(view, 1000 + if view == 3 { slowest_delay_ms } else { 0 });
             }
-            scaler.adjust_factor(13, 100);
+            scaler.adjust_factor(13, Signers::default(), 100);
             assert_eq!(scaler.get_factor(), expected_factor, "{slowest_delay_ms} ms");
         }
     }

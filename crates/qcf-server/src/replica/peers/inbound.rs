@@ -299,8 +299,8 @@ impl<E: Runtime> Replica<E> {
             Query::Status { epoch } => {
                 Some(QueryResponse::Status(self.create_status(&peer, epoch)))
             }
-            Query::Blocks { digest, above_height } => {
-                list_blocks(&self.chain, &digest, above_height)
+            Query::Blocks { digest, above_height, known_block } => {
+                list_blocks(&self.chain, &digest, above_height, known_block)
             }
             Query::Groups { digest, indexes } => list_groups(&self.chain, &digest, &indexes),
             Query::Transactions { digest, indexes } => {

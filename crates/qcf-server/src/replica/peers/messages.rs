@@ -132,6 +132,8 @@ pub enum Query {
     Blocks {
         digest: Digest,
         above_height: u64,
+        /// The sender has this block with its ancestors, so the response ends before it.
+        known_block: Option<Digest>,
     },
     Summary,
     /// One batch of a state transfer.

@@ -1,7 +1,9 @@
 //! Builds the responses to peers' queries. Each function returns `None` for a refusal.
 
+use std::sync::Arc;
+
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
-use qcf_protocol::{Digest, PageRequest, constants::RECORD_SIZE};
+use qcf_protocol::{Block, Digest, PageRequest, constants::RECORD_SIZE};
 use qcf_store::{ExtentId, MAX_COPY_SIZE, Store};
 
 use super::{
@@ -17,19 +19,25 @@ use crate::replica::{
 /// Leaves room for the response's tags and id.
 const MAX_CONTENT_SIZE: usize = MAX_PEER_MESSAGE_SIZE - 1024;
 
-/// Returns the block `digest` and its ancestors of the same epoch above `above_height`, as many as
-/// fit.
-pub fn list_blocks(chain: &Chain, digest: &Digest, above_height: u64) -> Option<QueryResponse> {
+/// Returns the block `digest` and its ancestors of the same epoch above `above_height` and after
+/// `known_block`, as many as fit.
+pub fn list_blocks(
+    chain: &Chain,
+    digest: &Digest,
+    above_height: u64,
+    known_block: Option<Digest>,
+) -> Option<QueryResponse> {
     let newest = chain.get_block(digest)?;
-    let ancestors = std::iter::successors(chain.get_block(&newest.header.parent), |block| {
-        chain.get_block(&block.header.parent)
-    })
-    .take_while(|block| {
-        // A faulty leader's block may name any parent, and only the newest may hold a change.
-        block.header.height > above_height
-            && block.header.epoch == newest.header.epoch
-            && block.body.change.is_none()
-    });
+    let get_parent = |block: &Arc<Block>| {
+        chain.get_block(&block.header.parent).filter(|_| Some(block.header.parent) != known_block)
+    };
+    let ancestors = std::iter::successors(get_parent(newest), |block| get_parent(block))
+        .take_while(|block| {
+            // A faulty leader's block may name any parent, and only the newest may hold a change.
+            block.header.height > above_height
+                && block.header.epoch == newest.header.epoch
+                && block.body.change.is_none()
+        });
     let mut total_size = 0;
     let blocks = std::iter::once(newest)
         .chain(ancestors)

@@ -116,9 +116,9 @@ impl BlockFetcher {
             }
             // Consecutive faulty leaders may have withheld every uncommitted ancestor too.
             let above_height = chain.get_committed().height;
-            queries.extend(
-                peers.into_iter().map(|peer| (peer, Query::Blocks { digest, above_height })),
-            );
+            let known_block = chain.get_last_executed_block();
+            let query = Query::Blocks { digest, above_height, known_block };
+            queries.extend(peers.into_iter().map(|peer| (peer, query.clone())));
         }
         queries
     }
@@ -185,7 +185,12 @@ mod tests {
         assert_eq!(scenario.request_block(Holders::Proposer(proposer), 199), []);
         let retries = scenario.request_block(Holders::Proposer(proposer), 1);
         assert_eq!(retries.len(), RETRY_PEER_COUNT + 1);
-        assert!(retries.contains(&(proposer, Query::Blocks { digest, above_height: 0 })));
+        assert!(
+            retries.contains(&(
+                proposer,
+                Query::Blocks { digest, above_height: 0, known_block: None }
+            ))
+        );
     }
 
     #[test]
@@ -194,7 +199,11 @@ mod tests {
         let [proposer, voter] = [1, 2].map(|index| scenario.fixture.get_key(index));
         assert_eq!(scenario.request_block(Holders::Proposer(proposer), 15).len(), 1);
         assert_eq!(scenario.request_block(Holders::Voters(&[voter]), 124), []);
-        let query = Query::Blocks { digest: scenario.executed.ledger.digest, above_height: 0 };
+        let query = Query::Blocks {
+            digest: scenario.executed.ledger.digest,
+            above_height: 0,
+            known_block: None,
+        };
         assert_eq!(scenario.request_block(Holders::Voters(&[voter]), 1), [(voter, query)]);
     }
 

@@ -301,7 +301,8 @@ fn a_peer_that_has_used_up_its_response_budget_is_refused() {
         let executed =
             harness.fixture.build_block(harness.fixture.chain.get_committed(), 1, submissions);
         harness.replica.chain.insert_executed(executed.clone());
-        let query = Query::Blocks { digest: executed.ledger.digest, above_height: 0 };
+        let query =
+            Query::Blocks { digest: executed.ledger.digest, above_height: 0, known_block: None };
         let mut sent_size = 0;
         for id in 0..20 {
             harness.replica.time.now_ms += 1;

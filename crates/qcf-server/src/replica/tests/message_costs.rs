@@ -348,7 +348,7 @@ impl Scenario<'_> {
         let digest = self.committed.ledger.digest;
         match kind {
             QueryKind::Status => Query::Status { epoch: 0 },
-            QueryKind::Blocks => Query::Blocks { digest, above_height: 0 },
+            QueryKind::Blocks => Query::Blocks { digest, above_height: 0, known_block: None },
             QueryKind::Attestation => {
                 Query::Attestation(Statement { epoch: 1, nonce_root: digest, view_bound: 0 })
             }
@@ -431,8 +431,11 @@ impl Scenario<'_> {
                 parent.header.body_digest = parent.body.compute_digest();
                 let mut block = Block::clone(&self.build_invalid_block(true).block);
                 block.header.parent = parent.header.compute_digest();
-                let query =
-                    Query::Blocks { digest: block.header.compute_digest(), above_height: 0 };
+                let query = Query::Blocks {
+                    digest: block.header.compute_digest(),
+                    above_height: 0,
+                    known_block: None,
+                };
                 (query, QueryResponse::Blocks(vec![Arc::new(block), Arc::new(parent)]))
             }
             QueryKind::Attestation => (
