@@ -40,7 +40,7 @@ use futures::{
 };
 pub use handle::{ReplicaHandle, Tip};
 pub use membership::key_source::KeySource;
-pub use mixing::MixingStatus;
+pub use mixing::{ExportFiles, ExportRequest, ExportResult, ExportedBatch, MixingStatus};
 pub use peers::admission::{Lane, LaneLimits, MessageKind};
 pub use peers::messages;
 use qcf_ceremony::RosterKeys;

@@ -164,7 +164,7 @@ fn run_seeds(run_seed: fn(u64)) {
 }
 
 /// Runs every seed, also after a failure, and names those that failed.
-fn run_listed_seeds(seeds: Vec<u64>, run_seed: fn(u64)) {
+pub fn run_listed_seeds(seeds: Vec<u64>, run_seed: fn(u64)) {
     let (seeds, failed_seeds) = (Mutex::new(seeds.into_iter()), Mutex::new(Vec::new()));
     let run_remaining = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
@@ -182,7 +182,7 @@ fn run_listed_seeds(seeds: Vec<u64>, run_seed: fn(u64)) {
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 
-fn list_seeds(default_seeds: impl Iterator<Item = u64>) -> Vec<u64> {
+pub fn list_seeds(default_seeds: impl Iterator<Item = u64>) -> Vec<u64> {
     let Ok(text) = std::env::var("QCF_SIMULATION_SEEDS") else {
         return default_seeds.collect();
     };

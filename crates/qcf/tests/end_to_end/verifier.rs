@@ -3,9 +3,9 @@
 use std::{fs, process::Command};
 
 use qcf_client::Profile;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, run_program};
+use crate::harness::{QcfCommand, TestCluster, run_program, wait_until};
 
 fn create_python_command(module: &str) -> Command {
     let mut command = Command::new("python3");
@@ -61,4 +61,44 @@ fn verifier_follows_a_transition_and_decrypts_a_live_record() {
     let follow_up = source.build_command(&["reply", reply_id.as_str().unwrap(), "--note", "Now."]);
     follow_up.with_option("--receipt", &receipt_file).run_json().expect_json(0);
     assert_eq!(run_verifier()["kind"], "follow-up");
+}
+
+/// The batch has two slices. Of 4 servers, 2 attest a step, so some server exports what only its peers have.
+#[test]
+fn verifier_audits_a_batch_that_each_server_of_a_live_cluster_exports() {
+    let arguments = ["--server-mixing", "--users", "10000000", "--slot-s", "20"];
+    let cluster = TestCluster::launch_by_command(4, &arguments);
+    let source = cluster.create_client("source");
+    let export = |server: usize, arguments: &[&str]| {
+        let path = cluster.get_path(&format!("batch-{server}.json"));
+        let command = QcfCommand::new(&[&["server", "export-batch"], arguments].concat());
+        let config_file = cluster.get_server(server).unwrap().get_config_file();
+        (
+            command.with_option("--config", &config_file).with_option("--output", &path).run_json(),
+            path,
+        )
+    };
+    export(0, &[]).0.expect_error(1, "no such batch has finished");
+    source.run(&["send", "ada@news.example", "--note", "hello", "--no-wait"]).expect_json(4);
+    let mixing = source.run(&["status"]).expect_json(0)["mixing"].take();
+    assert!(mixing["key_age_ms"].is_u64() && mixing["faulty_servers"] == json!([]), "{mixing}");
+    assert_eq!(mixing["batches"][0]["slice_count"], 2, "{mixing}");
+    source.send("ada@news.example", "first contact");
+    let has_no_batch = || source.run(&["status"]).expect_json(0)["mixing"]["batches"] == json!([]);
+    wait_until("every slice is appended", has_no_batch);
+
+    let (output, path) = export(0, &[]);
+    let exported = output.expect_json(0);
+    for server in 1..4 {
+        let (output, other_path) = export(server, &["--slot", &exported["slot"].to_string()]);
+        assert_eq!(output.expect_json(0), exported);
+        assert!(fs::read(other_path).unwrap() == fs::read(&path).unwrap());
+    }
+    let output = create_python_command("verifier.mixing").arg(&path).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report = serde_json::from_slice::<Value>(&output.stdout).unwrap()["batches"][0].take();
+    for (field, value) in exported.as_object().unwrap() {
+        assert_eq!(&report[field], value, "{field}");
+    }
+    assert!(report["cover_count"].as_u64() > Some(1024), "{report}");
 }

@@ -34,7 +34,7 @@ pub struct BytesOwner<T>(pub T, pub fn(&T) -> &[u8]);
 
 #[derive(Default)]
 pub struct BlobStore {
-    path: PathBuf,
+    data_directory: PathBuf,
     directory: OnceLock<Directory>,
     /// The hop that produced each file.
     outputs: Mutex<BTreeMap<Digest, HopId>>,
@@ -47,12 +47,13 @@ pub struct BlobStore {
 
 impl BlobStore {
     pub fn new(data_directory: &Path) -> Self {
-        Self { path: data_directory.join(DIRECTORY_NAME), ..Self::default() }
+        Self { data_directory: data_directory.to_owned(), ..Self::default() }
     }
 
     /// Creates the directory if needed, and checks the outputs in it.
     pub fn open(&self) -> Result<()> {
-        let directory = Directory::open(&self.path, &[OUTPUT_PREFIX])?;
+        let directory =
+            Directory::open(&self.data_directory.join(DIRECTORY_NAME), &[OUTPUT_PREFIX])?;
         let parse_name = |name: &String| {
             borsh::from_slice(&hex::decode(name.strip_prefix(OUTPUT_PREFIX)?).ok()?).ok()
         };
@@ -61,6 +62,10 @@ impl BlobStore {
         self.directory.get_or_init(|| directory);
         self.outputs.lock().extend(outputs.iter().map(|&(hop, digest)| (digest, hop)));
         outputs.iter().try_for_each(|(_, digest)| self.load_output(digest).map(drop))
+    }
+
+    pub fn get_data_directory(&self) -> &Path {
+        &self.data_directory
     }
 
     pub fn offer_rows(&self, rows: &RowList) -> OfferedBlob {
@@ -113,22 +118,12 @@ impl BlobStore {
             let bytes = self.slice_digests.lock().get(digest).cloned();
             return Ok(bytes.filter(|_| self.has_blob(digest)));
         }
-        let get_range = |size: u64| {
-            offset.min(size) as usize
-                ..size.min(offset.saturating_add(BLOB_PART_SIZE as u64)) as usize
-        };
         let offered = self.offered.lock().get(digest).and_then(Weak::upgrade);
         if let Some(blob) = offered {
-            return Ok(Some(blob[get_range(blob.len() as u64)].to_vec()));
+            return Ok(Some(blob[get_part_range(blob.len() as u64, offset)].to_vec()));
         }
         let Some(name) = self.find_name(digest) else { return Ok(None) };
-        let read_part = || {
-            let file = DataFile::open(self.get_directory().get_path(&name))?;
-            let range = get_range(file.get_size()?);
-            let mut part = vec![0; range.len()];
-            file.read(range.start as u64, &mut part).map(|()| Some(part))
-        };
-        omit_damaged(read_part())
+        read_file_part(self.get_directory().get_path(&name), offset)
     }
 
     /// Stops offering the outputs that no step of `mixing` or of a later state reads, and returns the
@@ -180,6 +175,21 @@ impl<T> AsRef<[u8]> for BytesOwner<T> {
     fn as_ref(&self) -> &[u8] {
         self.1(&self.0)
     }
+}
+
+/// Returns `None` if the file is missing or damaged.
+pub fn read_file_part(path: PathBuf, offset: u64) -> Result<Option<Vec<u8>>> {
+    let read_part = || {
+        let file = DataFile::open(path)?;
+        let range = get_part_range(file.get_size()?, offset);
+        let mut part = vec![0; range.len()];
+        file.read(range.start as u64, &mut part).map(|()| Some(part))
+    };
+    omit_damaged(read_part())
+}
+
+fn get_part_range(size: u64, offset: u64) -> std::ops::Range<usize> {
+    offset.min(size) as usize..size.min(offset.saturating_add(BLOB_PART_SIZE as u64)) as usize
 }
 
 fn format_name(hop: &HopId, digest: &Digest) -> String {

@@ -1,30 +1,35 @@
 //! What all of the mixer's work shares: the clock, the workers, the peers and the replica.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use parking_lot::Mutex;
 use qcf_consensus::{PeerKey, Runtime};
 use qcf_mixnet::DecodedRows;
 use qcf_protocol::{
     Network, ServerIndex, Signers,
-    mixing::{BatchId, Transaction},
+    mailbox::split_into_pages,
+    mixing::{BatchId, ENVELOPE_RECORD_COUNT, StoredEnvelope, Transaction},
 };
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::{Semaphore, watch};
 
 use super::{
+    audit_cache::AuditCache,
     download::WINDOW_PART_COUNT,
     evidence::{Evidence, SignedClaim},
     turns::{Penalties, TimeoutEstimator},
     workers::{Priority, WorkerQueue},
 };
-use crate::hooks::Hooks;
 use crate::replica::{
     KeySource, ReplicaHandle, Tip,
     peers::Peers,
-    storage::disk::spawn_blocking_task,
+    storage::disk::{omit_damaged, spawn_blocking_task},
     time::{RoundTrips, to_ms, to_unix_ms},
 };
+use crate::{hooks::Hooks, ledger::mixing::Batch};
 
 /// Longer than the age at which the replica gossips a repeated payload again.
 pub const RESUBMISSION_INTERVAL: RoundTrips = RoundTrips(12.0);
@@ -43,6 +48,7 @@ pub struct Environment<E: Runtime> {
     /// The output that this server has last made or verified for each batch, which the next hop is likely
     /// to read.
     pub(super) decoded_outputs: Mutex<BTreeMap<BatchId, Arc<DecodedRows>>>,
+    pub(super) audit_cache: OnceLock<Arc<AuditCache>>,
     pub(super) hooks: Arc<dyn Hooks>,
     download_windows: Mutex<BTreeMap<PeerKey, Arc<Semaphore>>>,
     workers: WorkerQueue,
@@ -85,6 +91,7 @@ impl<E: Runtime> Environment<E> {
             connected_peers,
             timeouts,
             hooks,
+            audit_cache: OnceLock::new(),
             penalties: Mutex::default(),
             combinations: Mutex::default(),
             decoded_outputs: Mutex::default(),
@@ -101,6 +108,32 @@ impl<E: Runtime> Environment<E> {
     ) -> Signers {
         let (roster, peers) = (&network.get_config().roster, self.connected_peers.borrow());
         peers.iter().filter_map(|peer| roster.find_index(peer)).chain([own_index]).collect()
+    }
+
+    pub(super) fn get_audit_cache(&self) -> &Arc<AuditCache> {
+        self.audit_cache.get().expect("the mixer opens the cache first")
+    }
+
+    /// Returns `None` if an envelope is damaged.
+    pub(super) async fn read_envelopes(
+        &self,
+        batch: &Batch,
+    ) -> anyhow::Result<Option<Vec<StoredEnvelope>>> {
+        let (store, log, positions) =
+            (self.replica.store.clone(), batch.slot.get_envelope_log(), batch.get_positions());
+        let read = move || {
+            let (mut envelopes, mut is_complete) = (Vec::new(), true);
+            // It continues after damage, so that the store lists all of it for repair.
+            for page in split_into_pages(positions) {
+                let records = omit_damaged(store.read_records(log.period, log.mailbox, page))?;
+                is_complete &= records.is_some();
+                let chunks =
+                    records.iter().flat_map(|it| it.chunks(ENVELOPE_RECORD_COUNT as usize));
+                envelopes.extend(chunks.filter_map(StoredEnvelope::decode));
+            }
+            Ok(is_complete.then_some(envelopes))
+        };
+        self.run_blocking(read).await
     }
 
     pub(super) fn get_download_window(&self, peer: PeerKey) -> Arc<Semaphore> {

@@ -12,11 +12,7 @@ use qcf_mixnet::{
 };
 use qcf_protocol::{
     ServerIndex,
-    mailbox::split_into_pages,
-    mixing::{
-        Attestations, ENVELOPE_RECORD_COUNT, HopCertificate, HopStatement, SignedHop,
-        StoredEnvelope, Transaction,
-    },
+    mixing::{Attestations, HopCertificate, HopStatement, SignedHop, Transaction},
 };
 
 use super::{
@@ -26,10 +22,7 @@ use super::{
     jobs::JobOutput,
     step::Step,
 };
-use crate::{
-    hooks::MixingFault,
-    replica::{storage::disk::omit_damaged, time::RoundTrips},
-};
+use crate::{hooks::MixingFault, replica::time::RoundTrips};
 
 /// The prices of one row on the meter.
 const DECODING_COST: Duration = Duration::from_micros(50);
@@ -42,20 +35,21 @@ const REPAIR_INTERVAL: RoundTrips = RoundTrips(10.0);
 pub struct OwnHop {
     hop: SignedHop,
     output: RowList,
+    proof: ShuffleProof,
     _offered_blobs: [OfferedBlob; 2],
 }
 
 impl<E: Runtime> Step<E> {
     /// Returns once a block holds this hop or another server's.
     pub async fn author_hop(&self) -> anyhow::Result<()> {
-        let OwnHop { hop, output, .. } =
+        let OwnHop { hop, output, proof, .. } =
             self.own_hop.get_or_try_init(|| self.shuffle_input()).await?;
         let (hop, statement) = (*hop, hop.statement);
         let obtain_signature = |server, _| {
-            let output = output.clone();
+            let (output, proof) = (output.clone(), proof.clone());
             async move {
                 if server == self.own_index {
-                    return self.save_and_sign(statement, output).await.map(Some);
+                    return self.save_and_sign(statement, output, proof).await.map(Some);
                 }
                 let JobResult::HopAttested(signature) =
                     self.request_job(server, JobRequest::AttestHop(hop)).await
@@ -136,7 +130,10 @@ impl<E: Runtime> Step<E> {
             return Ok(None);
         };
         self.keep_decoded_output(decoded);
-        Ok(Some((JobResult::HopAttested(self.save_and_sign(statement, output).await?), None)))
+        Ok(Some((
+            JobResult::HopAttested(self.save_and_sign(statement, output, proof).await?),
+            None,
+        )))
     }
 
     async fn shuffle_input(&self) -> anyhow::Result<OwnHop> {
@@ -171,13 +168,17 @@ impl<E: Runtime> Step<E> {
             output_digest: output.get_digest(),
             proof_digest,
         };
-        let (blobs, proof) = (
+        let (blobs, proof_bytes) = (
             &self.environment.replica.blobs,
-            Bytes::from_owner(BytesOwner(proof, ShuffleProof::as_bytes)),
+            Bytes::from_owner(BytesOwner(proof.clone(), ShuffleProof::as_bytes)),
         );
         Ok(OwnHop {
             hop: statement.sign_as_author(&self.network, &self.roster_keys.signing_key),
-            _offered_blobs: [blobs.offer_rows(&output), blobs.offer_blob(proof_digest, proof)],
+            _offered_blobs: [
+                blobs.offer_rows(&output),
+                blobs.offer_blob(proof_digest, proof_bytes),
+            ],
+            proof,
             output,
         })
     }
@@ -190,14 +191,18 @@ impl<E: Runtime> Step<E> {
         &self,
         statement: HopStatement,
         output: RowList,
+        proof: ShuffleProof,
     ) -> anyhow::Result<Signature> {
         let (blobs, network, keys) = (
             self.environment.replica.blobs.clone(),
             self.network.clone(),
             self.roster_keys.clone(),
         );
+        let cache = self.environment.get_audit_cache().clone();
         let save = move || {
             blobs.save_output(statement.hop, &output)?;
+            cache.save_blob(statement.hop.batch, statement.output_digest, output.as_bytes())?;
+            cache.save_blob(statement.hop.batch, statement.proof_digest, proof.as_bytes())?;
             Ok(keys.signing_key.sign(&statement.encode_attestation(&network)))
         };
         self.environment.run_blocking(save).await
@@ -237,28 +242,9 @@ impl<E: Runtime> Step<E> {
     }
 
     async fn read_envelope_rows(&self) -> anyhow::Result<Vec<Row>> {
-        let (log, positions) = (self.batch.slot.get_envelope_log(), self.batch.get_positions());
         loop {
-            let (store, positions) = (self.environment.replica.store.clone(), positions.clone());
-            let read = move || {
-                let (mut rows, mut is_complete) = (Vec::new(), true);
-                // It continues after damage, so that the store lists all of it for repair.
-                for page in split_into_pages(positions) {
-                    let records = omit_damaged(store.read_records(log.period, log.mailbox, page))?;
-                    is_complete &= records.is_some();
-                    let envelopes = records
-                        .iter()
-                        .flat_map(|records| records.chunks(ENVELOPE_RECORD_COUNT as usize));
-                    rows.extend(
-                        envelopes
-                            .filter_map(StoredEnvelope::decode)
-                            .map(|envelope| envelope.sealed.row),
-                    );
-                }
-                Ok(is_complete.then_some(rows))
-            };
-            match self.environment.run_blocking(read).await? {
-                Some(rows) => return Ok(rows),
+            match self.environment.read_envelopes(&self.batch).await? {
+                Some(envelopes) => return Ok(envelopes.iter().map(|it| it.sealed.row).collect()),
                 None => self.environment.sleep(REPAIR_INTERVAL).await,
             }
         }

@@ -4,11 +4,13 @@
 //! and its results are transactions. So it keeps no state that a restart must recover, except the key
 //! shares and the outputs that it has attested.
 
+mod audit_cache;
 mod blobs;
 mod dkg;
 mod download;
 mod environment;
 mod evidence;
+mod export;
 mod hop;
 mod jobs;
 mod schedule;
@@ -39,15 +41,19 @@ use qcf_protocol::{
 };
 use tokio::sync::mpsc;
 
+use self::{
+    audit_cache::AuditCache, environment::RolePenalties, evidence::Evidence, step::Step,
+    turns::list_hop_order,
+};
 pub use self::{
     blobs::{BLOB_PART_SIZE, BlobStore, SLICE_DIGESTS_OFFSET},
     environment::Environment,
     evidence::{ClaimedValue, FaultLog, SliceClaim},
+    export::{ExportFiles, ExportRequest, ExportResult, ExportedBatch},
     jobs::{BlobReference, JobQuery, JobRequest, JobResult},
     status::MixingStatus,
     upload::PartQuery,
 };
-use self::{environment::RolePenalties, evidence::Evidence, step::Step, turns::list_hop_order};
 use super::Tip;
 use crate::ledger::{MixingState, mixing::Batch};
 
@@ -99,10 +105,14 @@ pub async fn run_mixer<E: Runtime>(
         return std::future::pending().await;
     }
     let blobs = environment.replica.blobs.clone();
-    environment
-        .run_blocking(move || Ok(blobs.open()?))
+    let audit_cache = environment
+        .run_blocking(move || {
+            Ok(blobs.open().and_then(|()| AuditCache::open(blobs.get_data_directory()))?)
+        })
         .await
         .context("cannot open the hops' outputs")?;
+    environment.audit_cache.get_or_init(|| Arc::new(audit_cache));
+    tasks.push(export::serve_exports(environment.clone()).boxed());
     tasks.push(dkg::run_dkgs(environment.clone()).boxed());
     let (part_queries, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
     tasks.push(upload::serve_parts(environment.clone(), receiver).boxed());
@@ -221,6 +231,9 @@ impl<E: Runtime> Mixer<E> {
                 if let Some(tip) = self.environment.replica.get_tip()
                     && tip.network.get_config().epoch == epoch
                 {
+                    if let Some(mixing) = tip.ledger.get_mixing() {
+                        self.environment.get_audit_cache().add_transaction(mixing, &transaction);
+                    }
                     self.find_evidence(&tip.network, transaction);
                 }
                 return;

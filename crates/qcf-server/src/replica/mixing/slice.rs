@@ -219,12 +219,19 @@ impl<E: Runtime> Step<E> {
         let (key_set, slot, roster_keys) =
             (self.key_set.clone(), self.batch.slot, self.roster_keys.clone());
         let cost = ATTESTATION_COST * slice.get_row_count() as u32;
+        let bytes = encode(&*plaintexts);
         let attest = move |rng: &mut _| {
             let (statement, share) = slice.attest(&key_set, &key_shares, &plaintexts, rng).ok()?;
             let result = SliceResult { statement, records: decode_records(&slot, &plaintexts) };
             Some((statement, roster_keys.signing_key.sign(&result.encode_attestation()), share))
         };
-        self.environment.compute(self.get_priority(false), cost, attest).await
+        let attestation = self.environment.compute(self.get_priority(false), cost, attest).await?;
+        if let Some((SliceStatement { plaintexts_digest, .. }, ..)) = attestation {
+            let (cache, batch) = (self.environment.get_audit_cache().clone(), self.id.batch);
+            let save = move || Ok(cache.save_blob(batch, plaintexts_digest, &bytes)?);
+            self.environment.run_blocking(save).await?;
+        }
+        Ok(attestation)
     }
 
     async fn load_slice(&self, index: u32) -> anyhow::Result<Arc<Slice>> {

@@ -63,9 +63,13 @@ async fn answer_query<E: Runtime>(
     query: PartQuery,
 ) -> anyhow::Result<()> {
     let (blobs, peers) = (environment.replica.blobs.clone(), environment.peers.clone());
+    let cache = environment.get_audit_cache().clone();
     let start_time = environment.context.current();
     let answer = move || {
-        let part = blobs.read_part(&query.digest, query.offset)?;
+        let part = match blobs.read_part(&query.digest, query.offset)? {
+            None => cache.read_part(&query.digest, query.offset)?,
+            part => part,
+        };
         let size = part.as_ref().map_or(0, Vec::len);
         costs::record_disk_reads(1, size);
         peers.send_response(query.peer, query.id, Some(QueryResponse::Blob(part)));

@@ -3,6 +3,7 @@
 
 mod admission;
 mod message_costs;
+mod mixing;
 
 use std::{
     sync::Arc,

@@ -5,6 +5,7 @@ mod evidence;
 mod faults;
 mod invalid_transactions;
 mod roster;
+mod stages;
 mod stalls;
 mod submissions;
 

@@ -1,6 +1,7 @@
 //! `qcf server`.
 
 mod check;
+mod export_batch;
 mod export_network;
 mod init;
 mod mark_restored;
@@ -20,6 +21,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Check a server's configuration, keys, file permissions, disk and clock, and send a probe mail
     Check(check::Arguments),
+    /// Write a recently mixed batch with its proofs, for an audit
+    ExportBatch(export_batch::Arguments),
     /// Write the network file with every change that this server has verified
     ExportNetwork(export_network::Arguments),
     /// After a restore of the key directory or the whole disk, keep the server from voting twice
@@ -40,6 +43,7 @@ pub fn run(command: Command) -> CommandResult {
     match command {
         Command::Init(arguments) => init::run(arguments),
         Command::Run(arguments) => run::run(&arguments.config),
+        Command::ExportBatch(arguments) => export_batch::run(arguments),
         Command::ExportNetwork(arguments) => export_network::run(arguments),
         Command::MarkRestored(arguments) => mark_restored::run(&arguments.config),
         Command::Check(arguments) => check::run(&arguments),
