@@ -9,5 +9,5 @@ for the old key passed, and was marked as verified in the new epoch. Voters skip
 
 **Cost.** One more check of the rules for each gossiped transaction, without any proof.
 
-**Test.** None fails without the fix. A liar gossiped 48 and 128 submissions of 4 envelopes to rosters of 16 and 40, just as the change was proposed, and no block took one. The likely reason is that its
+**Test.** `a_queued_transaction_is_verified_against_the_state_at_the_end_of_its_wait` queues a transaction with a wrong context. No simulation reproduces the bug: a liar gossiped 48 and 128 submissions of 4 envelopes to rosters of 16 and 40, just as the change was proposed, and no block took one. The likely reason is that its
 budget delays them by 1.4 s at most among 40 servers (computed), while the new key took 2.0 s. That test could not fail and took 50 s, so it was not kept.

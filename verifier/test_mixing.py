@@ -83,6 +83,14 @@ class MixingTest(unittest.TestCase):
         batch["envelope_contexts"] = [batch.pop("envelope_context")] * 2
         self.assertEqual(run_audit(batch), run_audit(BATCH))
 
+    def test_batch_without_its_dkg_and_share_lists(self) -> None:
+        batch = {
+            n: v for n, v in BATCH.items() if n not in ("dkg_context", "share_lists")
+        }
+        self.assertEqual(run_audit(batch), run_audit(BATCH))
+        for name in ("key_set", "slice_plaintexts", "check_shares"):
+            self.assertEqual(run_audit(batch | {name: alter_value(batch[name])})[0], 1)
+
     def test_each_altered_field_is_refused(self) -> None:
         for name, value in BATCH.items():
             self.assert_refused({name: alter_value(value)})

@@ -15,6 +15,7 @@ from .group import (
     decode,
     encode_matrix,
     multiply_point,
+    read_matrix,
     read_points,
     read_scalar,
 )
@@ -31,12 +32,17 @@ Table = dict[str, Any]
 
 def audit_batch(batch: Table) -> Table:
     """Returns what the batch proves, or raises a VerificationError."""
-    dkg, key_set = audit_dkg(batch)
     context = bytes.fromhex(batch["batch_context"])
-    require(
-        len(context) == 52 and context[:40] == dkg.key_id,
-        "batch_context does not name the network and number of dkg_context",
-    )
+    require(len(context) == 52, "batch_context does not have 52 bytes")
+    if "dkg_context" in batch:
+        dkg, key_set = audit_dkg(batch)
+        require(
+            context[:40] == dkg.key_id,
+            "batch_context does not name the network and number of dkg_context",
+        )
+    else:
+        key_set = decode(bytes.fromhex(batch["key_set"]), KeySet.read)
+        compare_field(batch, "key_set_digest", key_set.digest)
     envelope_rows = audit_envelopes(batch, context, key_set)
     rows, authors = audit_hops(batch, context, key_set, envelope_rows)
     output_digest = compute_output_digest(rows)
@@ -52,8 +58,8 @@ def audit_batch(batch: Table) -> Table:
         "key_number": int.from_bytes(context[32:40], "little"),
         "slot": int.from_bytes(context[40:48], "little"),
         "index": int.from_bytes(context[48:], "little"),
-        "server_count": dkg.server_count,
-        "threshold": dkg.threshold,
+        "server_count": len(key_set.verification_keys),
+        "threshold": key_set.threshold,
         "key_set_digest": key_set.digest.hex(),
         "envelope_count": len(envelope_rows),
         "cover_count": batch["cover_count"],
@@ -190,8 +196,11 @@ def audit_slices(
     plaintexts: list[bytes] = []
     for index, (table, slice_rows) in enumerate(zip(tables, slices, strict=True)):
         current = Slice(context_prefix + encode_integer(index, 4), key_set, slice_rows)
-        points = current.decrypt(get_byte_strings(table, "share_lists"))
-        compare_field(table, "slice_plaintexts", encode_matrix(points))
+        points = decode(bytes.fromhex(table["slice_plaintexts"]), read_matrix)
+        require(len(points) == len(slice_rows), "a slice has a wrong row count")
+        if "share_lists" in table:
+            decrypted = current.decrypt(get_byte_strings(table, "share_lists"))
+            compare_field(table, "slice_plaintexts", encode_matrix(decrypted))
         shares = get_byte_strings(table, "check_shares")
         statement, seed = current.verify_check(points, shares)
         compare_field(table, "slice_statement", statement)

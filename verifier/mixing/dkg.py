@@ -48,6 +48,13 @@ class KeySet:
             evaluate_commitments(commitments, server) for server in range(server_count)
         ]
 
+    @classmethod
+    def read(cls, reader: Reader) -> "KeySet":
+        server_count, commitments = reader.read_integer(2), read_matrix(reader)
+        require(4 <= server_count <= 128, "server_count is not from 4 to 128")
+        require(2 <= len(commitments) <= 43, "threshold is not from 2 to 43")
+        return cls(server_count, commitments)
+
     def read_server(self, reader: Reader) -> int:
         server = reader.read_integer(2)
         require(server < len(self.verification_keys), f"there is no server {server}")

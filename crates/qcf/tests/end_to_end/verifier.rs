@@ -66,7 +66,7 @@ fn verifier_follows_a_transition_and_decrypts_a_live_record() {
 /// The batch has two slices. Of 4 servers, 2 attest a step, so some server exports what only its peers have.
 #[test]
 fn verifier_audits_a_batch_that_each_server_of_a_live_cluster_exports() {
-    let arguments = ["--server-mixing", "--users", "10000000", "--slot-s", "20"];
+    let arguments = ["--users", "10000000", "--slot-s", "20"];
     let cluster = TestCluster::launch_by_command(4, &arguments);
     let source = cluster.create_client("source");
     let export = |server: usize, arguments: &[&str]| {
