@@ -47,6 +47,11 @@ Parts were answered within the budget of state transfers, which lets each peer t
 
 Not built: attesters could pass slices on to each other, which would cut the author's 12 s to about 2.
 
+## Decrypting ahead
+
+The lab measured 1.05 to 1.3 s for the decryption of a batch of 10 rows at a round trip of 100 ms. Batches were decrypted one after the other, so with slots of 1 s their backlog grew
+without bound. Only the appends must be in order, so the next four batches are now combined ahead.
+
 ## CPU time
 
 An attester keeps the output that it has verified in decoded form, and is now asked again for the next hop. That saves one of two decodings, or 8 ms of 65 for each row by the

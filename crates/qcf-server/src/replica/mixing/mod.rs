@@ -63,6 +63,8 @@ pub const QUERY_QUEUE_CAPACITY: usize = 1024;
 /// are not committed. That is two of the largest batches, or 12 at the peak rate.
 const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 20;
 const MAX_SHUFFLED_BATCH_COUNT: usize = 32;
+/// The batches after the oldest that are decrypted meanwhile, since that takes longer than a short slot.
+const DECRYPTED_AHEAD_COUNT: usize = 4;
 /// One batch in this many ends the oldest penalty of each role.
 const RELEASE_BATCH_COUNT: u8 = 16;
 
@@ -275,13 +277,20 @@ impl<E: Runtime> Mixer<E> {
     }
 }
 
-/// Returns the steps that are to run: the next hop of the oldest closed batches, and one decryption.
+/// Returns the steps that are to run: the next hop of the oldest closed batches, and the oldest decryptions.
 fn list_due_hops(tip: &Tip, mixing: &MixingState) -> Vec<HopId> {
     let unshuffled = (mixing.batches.iter())
         .filter(|(_, batch)| batch.closing_ms.is_some() && !batch.is_shuffled(&tip.network));
     let decryptable = mixing.find_decryptable_batch(&tip.network, tip.ledger.time_ms);
+    let is_ready = |(_, batch): &(_, &Batch)| {
+        decryptable.is_some()
+            && batch.is_shuffled(&tip.network)
+            && batch.slot.end_ms <= tip.ledger.time_ms
+    };
+    let later = mixing.batches.iter().skip(1).take(DECRYPTED_AHEAD_COUNT).filter(is_ready);
     select_oldest(unshuffled.map(|(id, batch)| (*id, batch.count_rows())))
         .chain(decryptable)
+        .chain(later.map(|(id, _)| *id))
         .map(|id| mixing.batches[&id].get_next_hop(id))
         .collect()
 }

@@ -120,6 +120,8 @@ impl<E: Runtime> Step<E> {
                 attestations.into_iter().map(|(server, (signature, _))| (server, signature)),
             )?,
         };
+        let mut tips = self.environment.replica.tip.clone();
+        _ = tips.wait_for(|tip| self.is_appendable(tip.as_deref())).await.map(drop);
         self.environment.submit_until_obsolete(Transaction::Slice(Box::new(certificate))).await
     }
 

@@ -157,7 +157,8 @@ impl<E: Runtime> Step<E> {
                     }
                     let interval_ms = environment.convert_to_ms(TICK_INTERVAL);
                     idle_ms = if std::mem::replace(&mut last_height, height) == height { idle_ms + interval_ms } else { 0 };
-                    if idle_ms <= environment.convert_to_ms(MAX_COMMIT_INTERVAL) {
+                    let is_waiting = self.is_decryption() && !self.is_appendable(tip.as_deref());
+                    if !is_waiting && idle_ms <= environment.convert_to_ms(MAX_COMMIT_INTERVAL) {
                         elapsed_ms += interval_ms;
                     }
                 }
@@ -230,6 +231,14 @@ impl<E: Runtime> Step<E> {
             anyhow::Ok((rows, blob))
         };
         Ok(&self.previous_output.get_or_try_init(load).await?.0)
+    }
+
+    /// Returns whether the next block would take the slices of this batch.
+    pub fn is_appendable(&self, tip: Option<&Tip>) -> bool {
+        let find_batch = |tip: &Tip| {
+            tip.ledger.get_mixing()?.find_decryptable_batch(&tip.network, tip.ledger.time_ms)
+        };
+        tip.and_then(find_batch) == Some(self.id.batch)
     }
 
     fn is_decryption(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use commonware_runtime::Supervisor;
 use qcf_consensus::Channel;
-use qcf_mixnet::ReceiverSecret;
+use qcf_mixnet::{DkgContext, ReceiverSecret};
 use qcf_protocol::{
     Digest, Parameters, SlotSettings,
     mixing::{DkgStep, Statement, WorkBeacon},
@@ -13,7 +13,7 @@ use qcf_protocol::{
 use super::Harness;
 use crate::{
     hooks::NoHooks,
-    ledger::mixing::{ProofContext, create_dkg_context},
+    ledger::mixing::ProofContext,
     replica::{
         Tip,
         consensus::candidate::{Candidate, Payload},
@@ -61,8 +61,9 @@ fn a_queued_transaction_is_verified_against_the_state_at_the_end_of_its_wait() {
         harness.commit_block(&executed).await;
         let (fixture, peer) = (&mut harness.fixture, 1);
         let (network, rng) = (&fixture.test.network, &mut fixture.rng);
-        let key =
-            ReceiverSecret::generate(rng).create_key(&create_dkg_context(network, 0), peer, rng);
+        let context =
+            DkgContext { network_id: *network.get_id(), number: 0, threshold: 2, server_count: 4 };
+        let key = ReceiverSecret::generate(rng).create_key(&context, peer, rng);
         let statement = Statement::Dkg { number: 0, step: DkgStep::Receiver(key) };
         let transaction = statement.sign(network, peer, &fixture.test.servers[1].signing_key);
         let mut candidate = Candidate::new(Payload::Transaction(Arc::new(transaction)));

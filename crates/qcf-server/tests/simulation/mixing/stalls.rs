@@ -65,6 +65,27 @@ fn a_server_downloads_an_output_past_slow_and_lying_attesters() {
     });
 }
 
+/// A decryption takes over 1 s at this round trip.
+#[test]
+fn batches_of_consecutive_short_slots_build_no_backlog() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        cluster.peers.lock().conditions.delay_ms = 48..=50;
+        start_batches(cluster, 30).await;
+        let mut max_count = 0;
+        while let batches = cluster.get_mixing_state().batches
+            && !batches.is_empty()
+        {
+            let count = batches.values().filter(|it| it.is_shuffled(&cluster.network)).count();
+            max_count = max_count.max(count);
+            assert!(max_count <= 3, "{max_count} shuffled batches wait");
+            cluster.run_for(100).await;
+        }
+        println!("{max_count} shuffled batches waited at most");
+        cluster.wait_for_deliveries(1000).await;
+    });
+}
+
 /// Returns the time from the close of a new batch to its last slice.
 async fn run_batch(cluster: &mut Cluster) -> u64 {
     start_batches(cluster, 1).await;

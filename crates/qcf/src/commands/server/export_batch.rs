@@ -81,7 +81,7 @@ fn request_export(files: &ExportFiles, request: &ExportRequest) -> Result<Export
             return result.map_err(|message| anyhow!(message));
         }
         ensure!(
-            start_time.elapsed() < START_TIMEOUT || !path.exists(),
+            start_time.elapsed() < START_TIMEOUT || !path.try_exists()?,
             "the server has not started the export within {START_TIMEOUT:?}: it is stopped, or busy with another"
         );
         ensure!(
