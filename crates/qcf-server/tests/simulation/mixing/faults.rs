@@ -1,5 +1,7 @@
 //! No accepted envelope is lost when servers stop or lose their disks.
 
+mod stages;
+
 use qcf_protocol::Rejection;
 use qcf_store::fault_injection::PowerLoss;
 use qcf_testing::{

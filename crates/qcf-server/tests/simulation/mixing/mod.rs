@@ -5,7 +5,6 @@ mod evidence;
 mod faults;
 mod invalid_transactions;
 mod roster;
-mod stages;
 mod stalls;
 mod submissions;
 
