@@ -56,3 +56,9 @@ without bound. Only the appends must be in order, so the next four batches are n
 
 An attester keeps the output that it has verified in decoded form, and is now asked again for the next hop. That saves one of two decodings, or 8 ms of 65 for each row by the
 primitives' prices. It was not measured in a server.
+
+## What the tests show
+
+These were seen failing with their mechanism turned off: the download past slow attesters without its hedge, the blame for check shares without their verification, and the
+blame for nobody without the comparison of digests. `batches_of_consecutive_short_slots_build_no_backlog` passes without decrypting ahead too: two batches wait at most either way, at
+a simulated round trip of 100 ms. So the gain of decrypting ahead is not measured.
