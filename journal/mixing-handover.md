@@ -54,3 +54,18 @@ A repair applies only between two decryptions. Voters cache the verdict on a sli
 
 A change of the slot length, cover or difficulty applies from the first slot that is not open, and a layout from the first period without an open slot. A batch stores its slot's terms.
 So none of them touches an open batch or an announced key.
+
+## Abandoning a key
+
+| Option | Verdict |
+|---|---|
+| The ledger drops a batch after a timeout | No. An outage of its holders would lose accepted sends that a returning server could have delivered. |
+| A new kind of signed document | It would repeat the proposing, inspecting, approving and submitting of a change |
+| A list of batches in the change | The list is out of date before 27 operators have approved it |
+| **A parameter, the lowest key number in use** | Built. It has its own version, so no existing network id or vector changed. |
+
+Senders needed no new proof. A finished batch's manifest already proves which records it appended, so an abandoned batch only has to finish in its turn. Removing it at once would have let a later batch of its slot reuse its id.
+
+## What went wrong
+
+The first tests of a larger roster timed out. The simulated operators kept the old master polynomial, whose length is the quorum, so no simulation had ever changed the roster's size.

@@ -56,23 +56,11 @@ timeout was 3 minutes at first, which a simulated power loss during the first DK
 
 Voters never add up dealings, which would take about 50 ms on the event loop. Each `Ready` carries the key, and 14 equal ones make it the right one.
 
-## What is open, and the options so far
+## What came later
 
-**A change of the roster** waits until no batch is unfinished. That is safe, and steady sends starve it.
+The first version made a change of the roster wait for a moment without a batch. [mixing-handover.md](mixing-handover.md) has the options for that, and for abandoning a batch.
 
-| Option | Problem |
-|---|---|
-| Stop taking envelopes, and drain | Sends are refused for minutes, and an envelope may wait in a slot 100 minutes ahead |
-| The holders that continue finish the old batches | If 13 honest holders are replaced and 13 liars stay, one honest share may remain |
-| A transitional key among the continuing servers | Liars that stay can block it |
-| Reshare each live key to the new roster before the handover | No wait, and no announced key changes. It needs new members to post receiver keys as guests, and is the same machinery as a reshare of the master key that liars cannot stall. |
-
-The last looks right.
-
-**A period's close** still follows from the time. Records are appended whenever their period exists, and the replay index keeps a late batch's expiry. Retention from an agreed close, and readers that use it, are not built. Neither
-is the abandonment of a batch by the operators.
-
-**Concurrent authors** grow by one for each timeout, without a cap below the roster's size.
+**A period's close** then followed from the time, and **concurrent authors** grew by one for each timeout, without a cap. [docs/mixing.md](../docs/mixing.md) has the present rules.
 
 ## Tests
 

@@ -94,7 +94,7 @@ class Config:
         slots = None
         if reader.read_integer(4) == 0:
             version = reader.read_integer(1)
-            require(version in (2, 3, 4), "the parameters' version is not 1 to 4")
+            require(version in (2, 3, 4, 5), "the parameters' version is not 1 to 5")
             slots = (
                 read_settings(reader),
                 reader.read_list(lambda: read_mix_key(reader)),
@@ -105,9 +105,11 @@ class Config:
                     lambda: (reader.read_string(), reader.read_bytes(32))
                 )
                 require(
-                    version == 4 or bool(relays),
+                    version >= 4 or bool(relays),
                     "parameters of version 3 list no relay",
                 )
+            if version == 5:
+                require(reader.read_integer(4) > 0, "min_key_number is 0")
         else:
             reader.read_bytes(4 * (len(VERSION_1_FIELDS) - 1))
         reader.read_integer(4)  # challenge_difficulty
@@ -358,6 +360,8 @@ def encode_config(config: Table) -> bytes:
                 encode_string(relay["address"]) + bytes.fromhex(relay["key"])
                 for relay in parameters.get("relays", [])
             )
+        if parameters["version"] == 5:
+            prefix += encode_integer(parameters["min_key_number"], 4)
         history = encode_slot_history(config.get("slot_history", {}))
     else:
         prefix = b"".join(encode_integer(parameters[f], 4) for f in VERSION_1_FIELDS)

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::{FutureExt, future::BoxFuture};
 use qcf_crypto::{ibe::Ephemeral, work::Work};
 use qcf_protocol::{
-    LogId, Nonce, PageRequest, Record, VerifiedHead,
+    LogId, Network, Nonce, PageRequest, Record, VerifiedHead,
     mailbox::split_into_pages,
     mixing::{
         Acceptance, BatchId, EnvelopeContent, EnvelopeSubmission, ManifestEntry, ManifestPart,
@@ -203,18 +203,12 @@ impl Cluster {
     /// Checks that each accepted record is in its log once, at the position in its batch's manifest, and
     /// that a block has taken all of a submission or none.
     fn check_deliveries(&self, replica: &ReplicaHandle) {
-        let (tip, mut logs, mut manifests) =
-            (replica.get_tip().unwrap(), BTreeMap::new(), BTreeMap::new());
+        let (mut logs, mut manifests) = (BTreeMap::new(), BTreeMap::new());
         for send in &self.sends {
             let mut counts = Vec::new();
             for (index, (log, record)) in send.records.iter().enumerate() {
-                let read_log = || {
-                    let checkpoint = tip.checkpoint.clone().verify(&self.network).unwrap();
-                    // A period within an outage has no table.
-                    let Some(proof) = tip.get_ledger().prove_head(*log) else { return Vec::new() };
-                    read_records(replica, &proof.verify(&self.network, &checkpoint, *log).unwrap())
-                };
-                let records = logs.entry(*log).or_insert_with(read_log);
+                let records =
+                    logs.entry(*log).or_insert_with(|| read_log(&self.network, replica, *log));
                 let positions = Vec::from_iter(
                     (0..)
                         .zip(records.iter())
@@ -247,6 +241,11 @@ impl Cluster {
                 "a submission has {counts:?} copies"
             );
         }
+    }
+
+    /// Returns whether the log of `record` holds it on `replica`.
+    pub fn is_delivered(&self, replica: &ReplicaHandle, log: LogId, record: &Record) -> bool {
+        read_log(&self.network, replica, log).contains(record)
     }
 
     pub fn read_manifest(
@@ -288,6 +287,14 @@ fn can_read_manifests(replica: &ReplicaHandle) -> bool {
                 .is_ok()
         })
     })
+}
+
+fn read_log(network: &Network, replica: &ReplicaHandle, log: LogId) -> Vec<Record> {
+    let tip = replica.get_tip().unwrap();
+    let checkpoint = tip.checkpoint.clone().verify(network).unwrap();
+    // A period within an outage has no table.
+    let Some(proof) = tip.get_ledger().prove_head(log) else { return Vec::new() };
+    read_records(replica, &proof.verify(network, &checkpoint, log).unwrap())
 }
 
 fn read_records(replica: &ReplicaHandle, head: &VerifiedHead) -> Vec<Record> {

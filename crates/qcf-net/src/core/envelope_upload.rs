@@ -42,6 +42,10 @@ impl FreshTerms {
         !self.terms.get_view().get_view().keys.is_empty()
     }
 
+    pub fn find_latest_key_number(&self) -> Option<u64> {
+        self.terms.get_view().get_view().keys.last().map(|key| key.number)
+    }
+
     /// Returns how long a slot of `length` must stay open after an upload of `operation` starts.
     pub fn compute_lead(&self, operation: &Operation, length: Duration) -> Duration {
         let max_lead = MAX_LEAD_TIMEOUT_COUNT * operation.get_timeout();

@@ -92,6 +92,8 @@ fn merge_reports(
             slice_count: find_field_median(&list, |it| it.slice_count)?,
             envelope_count: find_field_median(&list, |it| it.envelope_count)?,
             age_ms: find_field_median(&list, |it| it.age_ms)?,
+            key_number: find_field_median(&list, |it| it.key_number)?,
+            key_holder_count: find_field_median(&list, |it| it.key_holder_count)?,
         };
         Some(BatchHealth { slot: id.slot, index: id.index, progress })
     });
@@ -147,6 +149,8 @@ mod tests {
         slice_count: 17,
         envelope_count: 5,
         age_ms: 9000,
+        key_number: 2,
+        key_holder_count: 4,
     };
 
     #[test]

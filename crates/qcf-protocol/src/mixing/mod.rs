@@ -61,7 +61,7 @@ pub enum MixingError {
     SlotClosed { slot: u64 },
     #[error("slot {slot} takes no envelopes yet")]
     SlotNotOpen { slot: u64 },
-    #[error("the servers have not finished generating a key for slot {slot}")]
+    #[error("the servers have not generated a key for slot {slot}, or have lost it")]
     NoKey { slot: u64 },
     #[error("beacon {number} has expired, or has not been drawn")]
     UnknownBeacon { number: u32 },

@@ -38,6 +38,9 @@ pub struct BatchProgress {
     pub envelope_count: u32,
     /// The agreed time since it closed, or 0.
     pub age_ms: u64,
+    pub key_number: u64,
+    /// The servers that are known to hold shares of that key, or 0 if it is abandoned.
+    pub key_holder_count: u16,
 }
 
 #[derive(

@@ -4,10 +4,12 @@
 //! `overall_allowance_per_s`, which is never 0, so later versions start with 0 and their number.
 //! Version 3 is version 2 with a list of relays, and is used only if that list has an entry.
 //! Version 4 has the fields of version 3, and its list may be empty.
+//! Version 5 is version 4 with `min_key_number`, and is used only if that is above 0.
 
 use std::{
     collections::BTreeSet,
     io::{self, Read, Write},
+    num::NonZeroU32,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,6 +26,7 @@ const VERSION_MARKER: u32 = 0;
 const SLOT_VERSION: u8 = 2;
 const RELAY_VERSION: u8 = 3;
 const SERVER_MIXING_VERSION: u8 = 4;
+const ABANDONED_KEYS_VERSION: u8 = 5;
 
 /// The fields of all versions. Version 1 has no `version`.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub(super) struct TextFields {
     pass_limit_per_s: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cover_per_mailbox_per_hour: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_key_number: Option<NonZeroU32>,
     challenge_difficulty: u32,
     dkim_domains: BTreeSet<String>,
     intake_addresses: Vec<Address>,
@@ -56,6 +61,7 @@ impl Parameters {
     fn get_version(&self) -> u8 {
         match (self.is_legacy(), self.relays.is_empty()) {
             (true, _) => 1,
+            _ if self.has_server_mixing && self.min_key_number > 0 => ABANDONED_KEYS_VERSION,
             _ if self.has_server_mixing => SERVER_MIXING_VERSION,
             (false, true) => SLOT_VERSION,
             (false, false) => RELAY_VERSION,
@@ -73,6 +79,9 @@ impl BorshSerialize for Parameters {
             borsh::to_writer(&mut *writer, &prefix)?;
             if self.get_version() >= RELAY_VERSION {
                 borsh::to_writer(&mut *writer, &self.relays)?;
+            }
+            if self.get_version() == ABANDONED_KEYS_VERSION {
+                borsh::to_writer(&mut *writer, &self.min_key_number)?;
             }
         }
         let Self { challenge_difficulty, dkim_domains, intake_addresses, layouts, .. } = self;
@@ -93,8 +102,13 @@ impl BorshDeserialize for Parameters {
                     _ => read_list::<_, _, MAX_RELAY_COUNT>(reader)?,
                 };
                 check_relay_version(version, &relays).map_err(io::Error::other)?;
-                let has_server_mixing = version == SERVER_MIXING_VERSION;
-                Self { relays, has_server_mixing, ..Self::new(0).with_mixes(mixes, settings) }
+                let min_key_number = match version {
+                    ABANDONED_KEYS_VERSION => read_value::<NonZeroU32>(reader)?.get(),
+                    _ => 0,
+                };
+                let has_server_mixing = version >= SERVER_MIXING_VERSION;
+                let prefix = Self::new(0).with_mixes(mixes, settings);
+                Self { relays, has_server_mixing, min_key_number, ..prefix }
             }
             overall => Self::create_legacy(overall, read_value(reader)?, read_value(reader)?),
         };
@@ -120,6 +134,7 @@ impl From<Parameters> for TextFields {
             pass_limit_per_s: (!is_legacy).then_some(parameters.pass_limit_per_s),
             cover_per_mailbox_per_hour: (!is_legacy)
                 .then_some(parameters.cover_per_mailbox_per_hour),
+            min_key_number: NonZeroU32::new(parameters.min_key_number),
             challenge_difficulty: parameters.challenge_difficulty,
             dkim_domains: parameters.dkim_domains,
             intake_addresses: parameters.intake_addresses,
@@ -154,6 +169,12 @@ impl TryFrom<TextFields> for Parameters {
                 return Err(format!("parameters of version {version} {verb} `{name}`"));
             }
         }
+        let min_key_number = fields.min_key_number.map_or(0, NonZeroU32::get);
+        if (min_key_number > 0) != (version == ABANDONED_KEYS_VERSION) {
+            return Err(format!(
+                "parameters of version {version} cannot have a `min_key_number` of {min_key_number}"
+            ));
+        }
         let record_difficulty = fields.record_difficulty;
         let prefix = match fields.overall_allowance_per_s.zip(fields.mailbox_allowance_per_s) {
             Some((overall, mailbox)) => Self::create_legacy(overall, mailbox, record_difficulty),
@@ -177,7 +198,7 @@ impl TryFrom<TextFields> for Parameters {
             relays,
             ..
         } = fields;
-        let has_server_mixing = version == SERVER_MIXING_VERSION;
+        let has_server_mixing = version >= SERVER_MIXING_VERSION;
         Ok(Self {
             challenge_difficulty,
             dkim_domains,
@@ -185,6 +206,7 @@ impl TryFrom<TextFields> for Parameters {
             layouts,
             relays,
             has_server_mixing,
+            min_key_number,
             ..prefix
         })
     }
@@ -192,13 +214,13 @@ impl TryFrom<TextFields> for Parameters {
 
 fn check_version(version: u8) -> Result<(), String> {
     match version {
-        SLOT_VERSION..=SERVER_MIXING_VERSION => Ok(()),
+        SLOT_VERSION..=ABANDONED_KEYS_VERSION => Ok(()),
         _ => Err(format!("parameters of version {version} are not supported by this release")),
     }
 }
 
 fn check_relay_version(version: u8, relays: &[RelayEntry]) -> Result<(), String> {
-    if version != SERVER_MIXING_VERSION && relays.is_empty() == (version == RELAY_VERSION) {
+    if version < SERVER_MIXING_VERSION && relays.is_empty() == (version == RELAY_VERSION) {
         return Err(format!("parameters of version {version} cannot list {} relays", relays.len()));
     }
     Ok(())

@@ -47,6 +47,9 @@ pub struct Parameters {
     /// Marks version 4: the servers [mix](crate::mixing), and `mixes` is empty. Only a network of an
     /// earlier release lacks it, until its operators approve the upgrade.
     pub has_server_mixing: bool,
+    /// The mixing keys with a lower number are abandoned, with their unfinished batches. Above 0 it marks
+    /// version 5.
+    pub min_key_number: u32,
     /// Empty until a change replaces the relays of the network files.
     pub relays: Vec<RelayEntry>,
     /// The mean number of Argon2id evaluations for the challenge mails of one registration.
@@ -110,6 +113,7 @@ impl Parameters {
             cover_per_mailbox_per_hour,
             mixes: Vec::new(),
             has_server_mixing: true,
+            min_key_number: 0,
             relays: Vec::new(),
             challenge_difficulty: DEFAULT_CHALLENGE_DIFFICULTY,
             dkim_domains: BTreeSet::new(),

@@ -16,7 +16,8 @@ pub fn describe_mixing(mixing: Option<&MixingHealth>, servers: &[ServerHealth]) 
     let mut text = if mixing.batches.is_empty() {
         format!("{key} No batch is unfinished.")
     } else {
-        let heading = ["SLOT", "BATCH", "ENVELOPES", "STAGE", "CLOSED"].map(String::from).into();
+        let heading =
+            ["SLOT", "BATCH", "ENVELOPES", "STAGE", "CLOSED", "KEY"].map(String::from).into();
         let rows = mixing.batches.iter().map(|it| format_row(it, get_threshold(servers.len())));
         format!("{}\n\n{key}", format_table(&Vec::from_iter([heading].into_iter().chain(rows))))
     };
@@ -56,5 +57,6 @@ fn format_row(
         BatchStage::Open => "-".to_owned(),
         _ => format!("{} s ago", progress.age_ms / 1000),
     };
-    vec![slot.to_string(), index.to_string(), progress.envelope_count.to_string(), stage, age]
+    let key = format!("{} ({} holders)", progress.key_number, progress.key_holder_count);
+    vec![slot.to_string(), index.to_string(), progress.envelope_count.to_string(), stage, age, key]
 }

@@ -27,6 +27,7 @@ mod links;
 #[cfg(target_os = "linux")]
 mod listing;
 mod mixes;
+mod mixing_keys;
 mod notes;
 mod operations;
 mod outage;

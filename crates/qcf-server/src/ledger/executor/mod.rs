@@ -381,7 +381,7 @@ impl<'a> Executor<'a> {
             self.check_change(change)?;
             let config = change.apply(self.network, self.ledger.time_ms)?;
             if let Some(mixing) = &mut self.ledger.control.mixing {
-                mixing.apply_change(change);
+                mixing.apply_change(change, self.ledger.time_ms);
             }
             self.ledger.config_digest = next_config.insert(config).compute_digest();
             self.ledger.control.penalties = Penalties::default();

@@ -147,6 +147,25 @@ impl Keys {
         self.active.iter_mut().for_each(|key| key.next_sharing = None);
     }
 
+    /// Removes the keys below `min_number`. The next key takes over their slots from `current_slot` on.
+    pub(super) fn abandon_keys(&mut self, min_number: u64, current_slot: u64) {
+        self.active.retain(|key| key.number >= min_number);
+        if let Some(first) = self.active.first_mut() {
+            first.first_slot = first.first_slot.min(current_slot);
+        }
+        let get_key_number = |dkg: &Dkg| dkg.source.as_ref().map_or(dkg.number, |it| it.key_number);
+        self.dkg.take_if(|dkg| get_key_number(dkg) < min_number);
+        self.next_number = self.next_number.max(min_number);
+    }
+
+    /// Returns whether the repair of key `number` has waited so long that its decryption must be stuck.
+    pub(super) fn has_overdue_repair(&self, number: u64, time_ms: u64) -> bool {
+        let key = self.find_key(number).filter(|_| self.handover.is_none());
+        key.is_some_and(|key| {
+            key.next_sharing.is_some() && time_ms >= key.repair_ms + KEY_LIFETIME_MS
+        })
+    }
+
     /// Returns whether a block takes the report of `server` that it lacks the shares `share_number`.
     pub fn takes_missing_shares(&self, server: ServerIndex, share_number: u64) -> bool {
         let key = self.active.iter().find(|key| key.share_number == share_number);
@@ -280,11 +299,16 @@ impl Keys {
 }
 
 impl MixingKey {
+    /// It is true while at most f servers are faulty, since a key starts with a quorum of holders.
+    pub(super) fn has_enough_holders(&self) -> bool {
+        self.holders.get_count() >= self.public.commitments.len()
+    }
+
     fn is_repair_due(&self, time_ms: u64) -> bool {
         self.is_repair_requested
             && time_ms >= self.repair_ms
             && self.next_sharing.is_none()
-            && self.holders.get_count() >= self.public.commitments.len()
+            && self.has_enough_holders()
     }
 
     fn to_source(&self) -> ReshareSource {

@@ -75,21 +75,45 @@ impl MixingState {
             .get_expiry_cutoff_ms(time_ms)
             .min(self.find_first_expiry_ms().unwrap_or(u64::MAX));
         self.late_append.take_if(|late| late.end_ms < cutoff_ms);
+        self.remove_abandoned_batches();
         let batch_key_numbers = self.batches.values().map(|batch| batch.key_number).collect();
         self.keys.remove_unused(self.current_slot, &batch_key_numbers);
         self.keys.advance_time(network, time_ms, &open_slots);
         let decrypting = self.find_decryptable_batch(network, time_ms);
-        self.keys.apply_repairs(decrypting.map(|id| self.batches[&id].key_number));
+        let mut decrypting = decrypting.and_then(|id| self.batches.get_mut(&id));
+        let is_stuck =
+            |batch: &mut &mut Batch| self.keys.has_overdue_repair(batch.key_number, time_ms);
+        if let Some(batch) = decrypting.take_if(is_stuck) {
+            batch.restart();
+        }
+        self.keys.apply_repairs(decrypting.map(|batch| batch.key_number));
+    }
+
+    /// A batch without a key ends in its turn like any other, so no id is used twice, and its manifest
+    /// lists exactly the records that were appended.
+    fn remove_abandoned_batches(&mut self) {
+        while let Some(first) = self.batches.first_entry()
+            && first.key().slot <= self.current_slot
+            && self.keys.find_key(first.get().key_number).is_none()
+        {
+            self.last_finished_batch = Some(first.remove_entry().0);
+        }
     }
 
     /// Applies the last block of an epoch, which holds `change`.
-    pub(super) fn apply_change(&mut self, change: &Change) {
+    pub(super) fn apply_change(&mut self, change: &Change, time_ms: u64) {
         if change.handover.is_some() {
             self.keys.finish_handover();
             // Indexes and thresholds change, and the servers that hold an output may leave.
             self.batches.values_mut().for_each(Batch::restart);
         } else if self.keys.find_next_roster().is_some() {
             self.keys.cancel_reshares();
+        }
+        let min_number = change.proposal.parameters.min_key_number.into();
+        self.keys.abandon_keys(min_number, self.current_slot);
+        for batch in self.batches.values_mut().filter(|batch| batch.key_number < min_number) {
+            batch.restart();
+            batch.closing_ms.get_or_insert(time_ms);
         }
     }
 

@@ -182,7 +182,8 @@ impl MixingState {
         for envelope in envelopes {
             let slot = envelope.slot;
             MixingError::check_open(slot, &open_slots)?;
-            let key = self.keys.find_slot_key(slot).ok_or(MixingError::NoKey { slot })?;
+            let key = self.keys.find_slot_key(slot).filter(|key| key.has_enough_holders());
+            let key = key.ok_or(MixingError::NoKey { slot })?;
             slot_keys.push(SlotKey {
                 slot: network.get_mixing_slot(slot)?,
                 key_number: key.number,
@@ -219,6 +220,7 @@ impl MixingState {
         // The honest attester of a first hop has computed its input from the committed envelopes.
         let is_next = !batch.is_shuffled(network)
             && statement.key_number == batch.key_number
+            && self.keys.find_key(batch.key_number).is_some()
             && batch.output.is_none_or(|output| output.digest == statement.input_digest);
         require(is_next, MixingError::WrongStep { batch: statement.hop.batch })?;
         let index = statement.author;

@@ -84,6 +84,9 @@ impl ReplicaHandle {
                 slice_count: batch.count_slices(),
                 envelope_count: batch.envelope_count,
                 age_ms: batch.closing_ms.map_or(0, |closing_ms| time_ms - closing_ms),
+                key_number: batch.key_number,
+                key_holder_count: (mixing.keys.find_key(batch.key_number))
+                    .map_or(0, |key| key.holders.get_count() as u16),
             };
             (id, progress)
         });

@@ -4,6 +4,7 @@ mod byzantine;
 mod evidence;
 mod faults;
 mod invalid_transactions;
+mod key_loss;
 mod roster;
 mod stalls;
 mod submissions;

@@ -145,6 +145,7 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
         cover_per_mailbox_per_hour,
         mixes,
         has_server_mixing,
+        min_key_number,
         relays,
         challenge_difficulty,
         dkim_domains,
@@ -168,6 +169,9 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
             format!("cover of each mix: {cover_per_mailbox_per_hour} records/h in each mailbox"),
         ],
     };
+    lines.extend(min_key_number.checked_sub(1).map(|number| {
+        format!("abandoned mixing keys, with their undelivered sends: up to {number}")
+    }));
     lines.extend(mixes.iter().enumerate().map(
         |(index, MixDescriptor { name, identity_key, address })| {
             format!("mix {index}: {name} at {address} key {identity_key}")

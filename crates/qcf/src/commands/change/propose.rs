@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Renew every share and signing key, and repair lost ones, even if no server changes
     #[arg(long)]
     reshare: bool,
+    /// Give up this mixing key and all older ones, with their undelivered sends, if too few shares survive
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["replace", "add", "remove", "reshare"])]
+    abandon_key: Option<u32>,
     /// List a relay by its https URL or HOST:PORT, with the key that `qcf relay --init` prints, or update its key
     #[arg(long, value_name = "ADDRESS=KEY", value_parser = parse_relay)]
     relay: Vec<RelayEntry>,
@@ -71,6 +74,15 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let checkpoint = block_on(async { Ok(operation.get_fresh_checkpoint().await?) })?;
     let network = checkpoint.get_network();
     let header = checkpoint.get_mailbox_heads().checkpoint.get_header();
+    if let Some(number) = arguments.abandon_key {
+        let latest = match network.get_config().parameters.has_server_mixing {
+            true => {
+                block_on(async { Ok(operation.get_send_terms().await?) })?.find_latest_key_number()
+            }
+            false => None,
+        };
+        check_abandoned_key(number, &network.get_config().parameters, latest).or_bad_input()?;
+    }
     let file = arguments.build_file(network, header, new_servers).or_bad_input()?;
     file.save(&arguments.output)?;
     describe_change(&file, network)
@@ -100,6 +112,9 @@ impl Arguments {
                 parameters.relays = network.get_relays().to_vec();
             }
             self.edit_relays(&mut parameters.relays)?;
+        }
+        if let Some(number) = self.abandon_key {
+            parameters.min_key_number = number.saturating_add(1);
         }
         let descriptors = self.edit_roster(network, &new_servers)?;
         ensure!(descriptors.is_some() || parameters != *current, "the options change nothing");
@@ -151,6 +166,17 @@ impl Arguments {
         }
         Ok(Some(slots.into_iter().flatten().chain(new_descriptors).cloned().collect()))
     }
+}
+
+fn check_abandoned_key(number: u32, current: &Parameters, latest: Option<u64>) -> Result<()> {
+    ensure!(number >= current.min_key_number, "mixing key {number} is abandoned already");
+    let latest =
+        latest.with_context(|| format!("cannot abandon mixing key {number}: there is no key"))?;
+    ensure!(
+        u64::from(number) <= latest,
+        "cannot abandon mixing key {number}: the latest one is {latest}"
+    );
+    Ok(())
 }
 
 /// The number of layouts is limited, so those that only deleted periods used must go.

@@ -1,0 +1,192 @@
+//! Servers lose their shares of a key, or fail during its generation.
+
+use qcf_protocol::{Change, Rejection, mixing::BatchId, record::compute_record_id};
+use qcf_server::replica::messages::{JobRequest, Query, RecoveryMessage, decode_message};
+use qcf_store::fault_injection::PowerLoss;
+use qcf_testing::{
+    cluster::{Cluster, Setup},
+    disk::DiskImage,
+    network::Conditions,
+};
+
+use super::{
+    roster::{list_share_numbers, send_into_last_slot},
+    step_clocks,
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Restart,
+    Pause,
+    Partition,
+    Wipe,
+    PowerLossEverywhere,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum DkgStage {
+    Receivers,
+    Dealings,
+    Readiness,
+}
+
+#[test]
+fn every_server_gets_shares_of_the_first_key_after_a_fault_at_each_stage_of_its_dkg() {
+    use {DkgStage::*, Fault::*};
+    for fault in [Restart, Pause, Partition, Wipe, PowerLossEverywhere] {
+        for stage in [Receivers, Dealings, Readiness] {
+            println!("{fault:?} during the {stage:?}");
+            Setup::for_mixing(4).run(async |cluster| {
+                let has_begun = |cluster: &Cluster| {
+                    cluster.get_mixing_state().keys.dkg.is_some_and(|dkg| match stage {
+                        Receivers => true,
+                        Dealings => dkg.is_dealing,
+                        Readiness => dkg.dealings.len() == 2,
+                    })
+                };
+                cluster.wait_until("the stage begins", 10_000, has_begun).await;
+                inject_fault(cluster, fault).await;
+                cluster.start_sends(1).await;
+                cluster.set_paused(1, false);
+                cluster.peers.lock().conditions = Conditions::default();
+                wait_for_all_shares(cluster).await;
+                cluster.crash_server(0).await;
+                cluster.wait_for_deliveries(60_000).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_key_survives_the_loss_of_every_share_one_after_another() {
+    Setup::for_mixing(4).run(async |cluster| {
+        send_into_last_slot(cluster).await;
+        for server in 0..4 {
+            lose_shares(cluster, &[server]).await;
+            wait_for_all_shares(cluster).await;
+        }
+        let keys = cluster.get_mixing_state().keys;
+        assert_eq!(Vec::from_iter(keys.list_keys().iter().map(|key| key.number)), [0]);
+        step_clocks(cluster, 125_000);
+        cluster.wait_for_deliveries(30_000).await;
+    });
+}
+
+#[test]
+fn a_lost_key_takes_no_envelope_and_its_batches_end_when_the_operators_abandon_it() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let terms = cluster.get_send_terms().await;
+        let start = terms.get_open_slots(&cluster.network).start;
+        let (send, refused) = (
+            cluster.create_send(&terms, &[start + 8, start + 60]),
+            cluster.create_send(&terms, &[start + 60]),
+        );
+        cluster.sends.push(send);
+        cluster.wait_for_acceptances(3000).await;
+        let abandoned = cluster.sends.pop().unwrap();
+        lose_shares(cluster, &[0, 1, 2]).await;
+        let has_new_key = |it: &Cluster| it.get_mixing_state().keys.list_keys().len() == 2;
+        cluster.wait_until("a new key is generated at once", 20_000, has_new_key).await;
+        let replica = cluster.get_replica(3).unwrap().clone();
+        let answer = cluster.run_request(replica.submit_envelopes(refused.submission)).await;
+        assert_eq!(answer, Some(Err(Rejection::Unavailable)));
+        cluster.run_for(15_000).await;
+        assert_eq!(cluster.get_mixing_state().get_first_unfinished_batch().slot, start + 8);
+
+        abandon_first_key(cluster).await;
+        let terms = cluster.get_send_terms().await;
+        let send = cluster.create_send(&terms, &[start + 60]);
+        cluster.sends.push(send);
+        cluster.wait_for_acceptances(3000).await;
+        assert_eq!(cluster.sends[0].batches, Some(vec![BatchId { slot: start + 60, index: 1 }]));
+        cluster.wait_for_deliveries(90_000).await;
+        for (batch, (log, _)) in abandoned.batches.unwrap().into_iter().zip(abandoned.records) {
+            assert_eq!(
+                cluster.read_manifest(cluster.get_replica(3).unwrap(), batch, log.period),
+                []
+            );
+        }
+        assert!(!list_share_numbers(cluster, 3).contains(&0));
+    });
+}
+
+#[test]
+fn the_manifest_of_an_abandoned_batch_lists_exactly_the_records_that_were_appended() {
+    Setup { slot_s: 20, ..Setup::for_mixing(4) }.run(async |cluster| {
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            let Some(RecoveryMessage::Query(_, Query::Mixing(job))) =
+                decode_message(&message.bytes)
+            else {
+                return Some(message);
+            };
+            (!matches!(*job, JobRequest::CreateShares { slice_index: 0, .. })).then_some(message)
+        }));
+        cluster.start_sends(1024).await;
+        let has_slice = |cluster: &Cluster| {
+            cluster.get_mixing_state().batches.values().any(|it| !it.appended_slices.is_empty())
+        };
+        cluster.wait_until("the second slice is appended", 60_000, has_slice).await;
+        let (id, batch) = cluster.get_mixing_state().batches.pop_first().unwrap();
+        abandon_first_key(cluster).await;
+        let is_over = |it: &Cluster| it.get_mixing_state().get_first_unfinished_batch() > id;
+        cluster.wait_until("the batch has ended", 5000, is_over).await;
+        cluster.check_convergence().await;
+
+        let replica = cluster.get_replica(0).unwrap();
+        let manifest = cluster.read_manifest(replica, id, batch.slot.period);
+        assert_eq!(manifest.len(), batch.count_rows() - 1024);
+        let mut listed_count = 0;
+        for (log, record) in cluster.sends.iter().map(|send| send.records[0]) {
+            let record_id = compute_record_id(log, &record.hash_leaf());
+            let is_listed = manifest.iter().any(|entry| entry.matches(log.mailbox, &record_id));
+            assert_eq!(is_listed, cluster.is_delivered(replica, log, &record));
+            listed_count += usize::from(is_listed);
+        }
+        assert!((1..1024).contains(&listed_count), "{listed_count} records are listed");
+    });
+}
+
+async fn inject_fault(cluster: &mut Cluster, fault: Fault) {
+    match fault {
+        Fault::Pause => cluster.set_paused(1, true),
+        Fault::Partition => {
+            let links = [0, 2, 3].into_iter().flat_map(|peer| [(1, peer), (peer, 1)]);
+            cluster.peers.lock().conditions.cut_links = links.collect();
+        }
+        Fault::Restart | Fault::Wipe => {
+            cluster.crash_server(1).await;
+            if matches!(fault, Fault::Wipe) {
+                cluster.servers[1].disk = DiskImage::create_empty();
+            }
+            cluster.start_server(1).await;
+        }
+        Fault::PowerLossEverywhere => cluster.restart_founders(PowerLoss::DropAll).await,
+    }
+}
+
+async fn lose_shares(cluster: &mut Cluster, servers: &[usize]) {
+    for &server in servers {
+        cluster.crash_server(server).await;
+        cluster.servers[server].disk.keys.lock().mixing_shares.clear();
+    }
+    for &server in servers {
+        cluster.start_server(server).await;
+    }
+}
+
+async fn wait_for_all_shares(cluster: &mut Cluster) {
+    let have_shares = |cluster: &Cluster| {
+        cluster.get_mixing_state().keys.list_keys().iter().all(|key| {
+            (0..4).all(|server| list_share_numbers(cluster, server).contains(&key.share_number))
+        })
+    };
+    cluster.wait_until("every server has shares of every key", 60_000, have_shares).await;
+}
+
+async fn abandon_first_key(cluster: &mut Cluster) {
+    let mut proposal = cluster.create_change(None).proposal;
+    proposal.parameters.min_key_number = 1;
+    let change = Change::create_approved(proposal, &cluster.keys.servers[..4]);
+    cluster.clients.change = Some(change);
+    cluster.wait_until("the change applies", 10_000, |it| it.network.get_config().epoch == 1).await;
+}
