@@ -18,3 +18,14 @@ A used part leaves a row without text until its note's deadline. Otherwise a rep
 **Limit.** A device that holds the recipient's key can compute links. It can make the parts of an anonymous note appear in a note of its own, as it could by copying their text, and the real note then shows them as missing. It cannot change what a signed note says.
 
 A backup stays one record, with as much of the note as fits. A backup of the whole note would take up to five more, in a mailbox that a watcher can count as well.
+
+## A flood of first parts
+
+An encrypted profile fetched 10,000 records, once, in a development build on a busy machine.
+
+| Records | Fetch | File | A fetch with nothing new |
+|---|---|---|---|
+| Whole notes of 300 random characters | 6.8 s | 6.0 MB | 0.07 to 0.15 s |
+| First parts | 6.7 s | 5.8 MB | 0.2 s |
+
+Six hours later one fetch of 0.5 s made 10,000 messages of the parts. The file then had 10.9 MB, and 6.2 MB after the next fetch had released its free pages.
