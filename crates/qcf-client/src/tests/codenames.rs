@@ -7,7 +7,7 @@ use qcf_protocol::{ReadRequest, Request};
 use super::{
     note_parts::create_long_text,
     pair::Pair,
-    simulated_mixes::MixBehavior,
+    simulated_mixing::MixingBehavior,
     simulation::Call,
     threads::{exchange_note, list_thread_notes},
     user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
@@ -101,15 +101,19 @@ async fn backup_counts_only_with_a_receipt_and_a_named_request_gets_none() {
     let pair = Pair::new();
     let (ada, codename) = (&pair.ada, pair.ada.get_codename().await.unwrap());
     assert_eq!(ada.send_named(&get_bob(), &create_note("named")).await.unwrap().is_backed_up, None);
-    pair.simulation.set_mix_behavior(MixBehavior::DropEnvelope);
-    let report = ada.send(&get_bob(), &create_note("tip")).await.unwrap();
-    assert_eq!((report.is_accepted, report.is_backed_up), (true, Some(false)));
-    assert_eq!(ada.back_up_requests().await.unwrap(), [report.id.unwrap()]);
+    pair.simulation.set_mixing_behavior(MixingBehavior::AbandonBatch);
+    let report = ada.send(&get_bob(), &create_note("lost")).await.unwrap();
+    assert_eq!(report.is_backed_up, None);
     let (device, ids) = restore_user(&pair, &codename).await;
     assert!(ids.is_empty() && !device.get_profile().has_codename().unwrap());
 
-    for (behavior, missing_count) in [(MixBehavior::OmitReceipt, 1), (MixBehavior::Honest, 0)] {
-        pair.simulation.set_mix_behavior(behavior);
+    pair.simulation.set_mixing_behavior(MixingBehavior::RepeatFingerprint);
+    let report = ada.send(&get_bob(), &create_note("tip")).await.unwrap();
+    assert_eq!((report.is_accepted, report.is_backed_up), (true, Some(false)));
+    for (behavior, missing_count) in
+        [(MixingBehavior::AbandonBatch, 1), (MixingBehavior::Honest, 0)]
+    {
+        pair.simulation.set_mixing_behavior(behavior);
         assert_eq!(ada.back_up_requests().await.unwrap().len(), missing_count);
     }
     pair.simulation.take_calls();

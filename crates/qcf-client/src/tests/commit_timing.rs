@@ -7,7 +7,6 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_protocol::envelope::MixRequest;
 use tokio::{
     sync::oneshot,
     task::spawn_blocking,
@@ -15,8 +14,9 @@ use tokio::{
 };
 
 use super::{
-    mixes::{send_without_waiting, take_mix_requests},
-    simulation::{Behavior, Simulation},
+    sending::{SLOT_S, send_without_waiting},
+    simulated_mixing::MixingBehavior,
+    simulation::{Behavior, COMMIT_TIME, Call, Simulation},
     user::{DAY_MS, User, get_ada, get_bob},
 };
 use crate::{Error, Freshness, Mailbox, Profile, ProfileErrorKind, WatchEvent};
@@ -24,8 +24,6 @@ use crate::{Error, Freshness, Mailbox, Profile, ProfileErrorKind, WatchEvent};
 const MEAN_INTERVAL: Duration = Duration::from_secs(2);
 /// In real time. Only a failing test waits this long.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
-/// In real time, for a wait that is expected to fail.
-const SHORT_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub(super) enum Committer {
@@ -216,50 +214,74 @@ async fn prepare_pending_receipt(simulation: &Arc<Simulation>) -> User {
     source
 }
 
-/// Fails unless `collect` asks a mix for a receipt while a commit holds the profile of `source`.
-async fn check_collection_during_commit(
+/// Fails unless a watch or a sync makes a call that `is_expected` while a commit holds the profile.
+async fn check_call_during_commit(
     simulation: &Simulation,
     source: &User,
-    real_timeout: Duration,
-    collect: impl Future,
+    is_watch: bool,
+    is_expected: fn(&Call) -> bool,
 ) {
     let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
-    take_mix_requests(simulation);
-    let has_request = wait_until(real_timeout, || !take_mix_requests(simulation).is_empty());
+    simulation.take_calls();
+    let collect = async {
+        match is_watch {
+            true => match source.collect_receipts_on_schedule(drop).await {},
+            false => source.sync(&Default::default()).await,
+        }
+    };
+    let has_call = wait_until(WAIT_TIMEOUT, || simulation.take_calls().iter().any(is_expected));
     tokio::select! {
-        has_request = has_request => assert!(has_request, "no collection has started"),
+        has_call = has_call => assert!(has_call, "no call has started"),
         _ = collect => panic!("the call has ended without its commit"),
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn receipts_are_collected_while_a_commit_holds_the_profile() {
-    for is_watch in [true, false] {
-        let simulation = Simulation::new(4);
-        let source = prepare_pending_receipt(&simulation).await;
-        let status = source.get_profile().list_outbox().unwrap().remove(0).status;
-        let due_ms = status.get_pending_receipt().unwrap().due_ms;
-        let time_ms = simulation.lock().ledger.time_ms;
-        simulation.advance_time(due_ms.saturating_sub(time_ms));
-        let collect = async {
-            match is_watch {
-                true => match source.collect_receipts_on_schedule(drop).await {},
-                false => source.sync(&Default::default()).await,
-            }
-        };
-        check_collection_during_commit(&simulation, &source, WAIT_TIMEOUT, collect).await;
     }
 }
 
 /// journal/bug-store-2.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no collection has started")]
-async fn overdue_receipts_are_collected_while_a_commit_holds_the_profile() {
+async fn due_and_overdue_receipts_are_collected_while_a_commit_holds_the_profile() {
+    for (is_watch, delay_ms) in [(true, 0), (false, 0), (true, DAY_MS), (false, DAY_MS)] {
+        let simulation = Simulation::new(4);
+        let source = prepare_pending_receipt(&simulation).await;
+        let status = source.get_profile().list_outbox().unwrap().remove(0).status;
+        simulation.lock().ledger.time_ms = status.get_pending_receipt().unwrap().due_ms + delay_ms;
+        check_call_during_commit(&simulation, &source, is_watch, Call::is_collection).await;
+    }
+}
+
+/// journal/bug-store-2.md
+#[tokio::test(start_paused = true)]
+async fn interrupted_upload_is_repeated_while_a_commit_holds_the_profile() {
+    for is_watch in [true, false] {
+        let simulation = Simulation::with_slots(4, SLOT_S);
+        let source = User::new(&simulation);
+        simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+        timeout(Duration::from_secs(5), send_without_waiting(&source)).await.unwrap_err();
+        check_call_during_commit(&simulation, &source, is_watch, Call::is_upload).await;
+    }
+}
+
+/// journal/bug-store-2.md
+#[tokio::test(start_paused = true)]
+async fn watch_starts_a_collection_while_the_last_receipt_waits_for_its_commit() {
     let simulation = Simulation::new(4);
     let source = prepare_pending_receipt(&simulation).await;
-    simulation.advance_time(DAY_MS);
-    let collect = source.collect_receipts_on_schedule(drop);
-    check_collection_during_commit(&simulation, &source, SHORT_WAIT_TIMEOUT, collect).await;
+    simulation.advance_time(60_000);
+    assert!(send_without_waiting(&source).await.is_accepted);
+    let _commit = start_commit(source.get_profile(), Committer::ThisProcess).await;
+    let mut operations = HashSet::new();
+    let has_both_collections = wait_until(WAIT_TIMEOUT, || {
+        let calls = simulation.take_calls().into_iter().filter(Call::is_collection);
+        operations.extend(calls.map(|call| call.operation));
+        if operations.len() == 1 {
+            // The second receipt becomes due only now.
+            simulation.advance_time(10);
+        }
+        operations.len() == 2
+    });
+    tokio::select! {
+        has_both = has_both_collections => assert!(has_both, "no second collection has started"),
+        never = source.collect_receipts_on_schedule(drop) => match never {},
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -343,25 +365,23 @@ async fn damaged_request_fails_no_write_that_does_not_read_it() {
     );
 }
 
-/// Returns the time from a send's reservation to its upload, if its commit ends after `commit_duration`.
+/// Returns the time from a send's request for its terms to its upload, if its commit ends after
+/// `commit_duration`.
 async fn measure_upload_delay(commit_duration: Duration) -> Duration {
-    let simulation = Simulation::with_mixes(4, 4, 600);
+    let simulation = Simulation::with_slots(4, SLOT_S);
     let user = User::new(&simulation);
-    let find_call_time = |predicate: fn(&MixRequest) -> bool| {
-        simulation.lock().mixes.calls.iter().find(|call| predicate(&call.2)).map(|call| call.0)
-    };
-    let find_reservation_time = || find_call_time(|it| matches!(it, MixRequest::Reserve(_)));
+    let find_terms_time = || simulation.find_call_time(|_| true);
     let delay_commit = async {
-        while find_reservation_time().is_none() {
+        while find_terms_time().is_none() {
             sleep(Duration::from_millis(1)).await;
         }
+        sleep(COMMIT_TIME - Duration::from_millis(2)).await;
         let _commit = start_commit(user.get_profile(), Committer::ThisProcess).await;
         let end = Instant::now() + commit_duration;
         assert!(wait_until(WAIT_TIMEOUT, || Instant::now() >= end).await);
     };
     let _ = tokio::join!(send_without_waiting(&user), delay_commit);
-    find_call_time(|it| matches!(it, MixRequest::Upload(_))).unwrap()
-        - find_reservation_time().unwrap()
+    simulation.find_call_time(Call::is_upload).unwrap() - find_terms_time().unwrap()
 }
 
 /// See journal/bug-timing-1.md.

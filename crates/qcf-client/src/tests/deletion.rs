@@ -2,12 +2,11 @@
 
 use std::{fs, time::Duration};
 
-use qcf_protocol::envelope::MixRequest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    outbox::send_into,
-    simulated_mixes::MixBehavior,
+    sending::send_into,
+    simulated_mixing::MixingBehavior,
     simulation::{Behavior, Simulation},
     user::{DAY_MS, User, create_draft, create_note, get_ada},
 };
@@ -32,12 +31,7 @@ async fn deletion_at_any_time_cancels_the_send_or_reports_that_it_is_too_late() 
             user.reopen().get_profile().delete_draft(&draft.id)
         };
         let results = tokio::join!(user.send_draft(&draft), delete_draft);
-        let has_left = simulation
-            .lock()
-            .mixes
-            .calls
-            .iter()
-            .any(|call| matches!(call.2, MixRequest::Upload(_)));
+        let has_left = simulation.take_calls().iter().any(|call| call.is_upload());
         match results {
             (Err(Error::Input(InputError::DraftDeleted)), Ok(deletion)) => {
                 assert_eq!(deletion.cancelled_ids, [draft.id].into());
@@ -81,7 +75,7 @@ async fn draft_is_sending_during_an_outage_until_the_call_is_dropped_or_the_draf
 async fn deleting_an_entry_deletes_its_refused_versions_and_bars_a_second_delivery() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
-    let refused = send_into(&simulation, &user, MixBehavior::OfflineUpload).await;
+    let refused = send_into(&simulation, &user, MixingBehavior::OfflineUpload).await;
     assert!(matches!(refused.outcome, Outcome::Refused(_)));
     let draft = Draft { id: refused.draft_id, ..create_draft("edited") };
     let record_id = user.send_draft(&draft).await.unwrap().id.unwrap();
@@ -161,7 +155,7 @@ async fn deleting_a_received_reply_keeps_the_follow_up_draft_and_the_running_sen
 async fn only_saved_notes_expire() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
-    let _ = send_into(&simulation, &user, MixBehavior::OfflineUpload).await;
+    let _ = send_into(&simulation, &user, MixingBehavior::OfflineUpload).await;
     let _ = user.send_saved(&get_ada(), "saved").await;
     simulation.advance_time(29 * DAY_MS);
     user.fetch_fresh().await;
@@ -179,7 +173,7 @@ async fn note_of_a_refused_entry_is_on_one_list_of_drafts_until_it_is_sent() {
     let user = User::new(&simulation);
     let profile = user.get_profile();
     let list_drafts = || (profile.list_refused_drafts().unwrap(), profile.list_drafts().unwrap());
-    let id = send_into(&simulation, &user, MixBehavior::OfflineUpload).await.draft_id;
+    let id = send_into(&simulation, &user, MixingBehavior::OfflineUpload).await.draft_id;
     assert_eq!(list_drafts(), (vec![Draft { id, ..create_draft("in flight") }], vec![]));
     let edited = Draft { id, ..create_draft("edited") };
     profile.save_draft(&edited).unwrap();
@@ -193,7 +187,7 @@ async fn late_search_keeps_no_saved_note_from_expiring() {
     for is_searched_after_polling in [false, true] {
         let simulation = Simulation::new(4);
         let user = User::new(&simulation);
-        let _ = send_into(&simulation, &user, MixBehavior::OmitReceipt).await;
+        let _ = send_into(&simulation, &user, MixingBehavior::RepeatFingerprint).await;
         let _ = user.send_saved(&get_ada(), "saved").await;
         simulation.advance_time(9 * DAY_MS);
         if !is_searched_after_polling {

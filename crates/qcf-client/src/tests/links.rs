@@ -91,9 +91,9 @@ async fn founding_file_works_after_200_epochs_in_one_send_on_the_slowest_link() 
     simulation.lock().link_delay = SLOWEST_ROUND_TRIP;
     let (source, start) = (User::new(&simulation), Instant::now());
     let _ = source.send_saved(&get_ada(), "note").await;
-    // Two round trips connect, and one each gets the transitions, the checkpoint and the offer.
-    let upload_delay = simulation.lock().mixes.calls[1].0 - start;
-    assert!(upload_delay < 6 * SLOWEST_ROUND_TRIP, "{upload_delay:?}");
+    // Two round trips connect, and one each gets the transitions and the terms.
+    let upload_delay = simulation.find_call_time(|call| call.is_upload()).unwrap() - start;
+    assert!(upload_delay < 5 * SLOWEST_ROUND_TRIP, "{upload_delay:?}");
     assert_eq!(get_stored_epoch(&source), 200);
 }
 
@@ -188,7 +188,7 @@ async fn send_and_outbox_end_by_their_documented_deadlines() {
     for (link_delay, timeout_s, deadline_s) in
         [(Duration::ZERO, 12 + 1, 12 + 2 + 20), (SLOWEST_ROUND_TRIP, 72 + 19, 147)]
     {
-        let simulation = Simulation::new(4);
+        let simulation = Simulation::with_mixes(4, 4, 1);
         simulation.lock().link_delay = link_delay;
         let source = User::new(&simulation);
         let (outcome, elapsed) = send_without_receipt(&simulation, &source).await;

@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     pair::Pair,
-    simulated_mixes::MixBehavior,
+    simulated_mixing::MixingBehavior,
     user::{create_draft, list_notes},
 };
 use crate::{FetchOptions, Listing, ProfileSecret, ReportGuard, SendOptions, WatchEvent};
@@ -20,7 +20,7 @@ async fn sync_that_is_cancelled_during_a_collection_leaves_its_messages_to_the_n
     let _ = pair.ada.send_with_options(&draft, &options, std::future::pending()).await.unwrap();
     pair.simulation.advance_time(60_000);
     pair.send_to_ada("other tip").await;
-    pair.simulation.set_mix_behavior(MixBehavior::StallCollection);
+    pair.simulation.set_mixing_behavior(MixingBehavior::StallCollection);
     timeout(Duration::from_secs(2), pair.ada.sync(&FetchOptions::default())).await.unwrap_err();
     assert!(pair.ada.get_profile().count_messages().unwrap() > 0);
     assert!(list_notes(&pair.ada.fetch_fresh().await).contains(&"other tip"));

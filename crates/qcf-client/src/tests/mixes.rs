@@ -19,33 +19,22 @@ use qcf_protocol::{
 use tokio::time::{Instant, advance, sleep, timeout};
 
 use super::{
-    outbox::send_into,
+    sending::{
+        count_saved_records, names_a_mailbox, resolve_status, search_status, send_without_waiting,
+    },
     simulated_mixes::MixBehavior,
     simulation::{Behavior, Simulation},
-    user::{DAY_MS, User, create_draft, create_note, get_ada, list_notes},
+    user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada, list_notes},
 };
 use crate::{
     DraftStatus, FetchOptions, Outcome, PrivacyWarning, SendOptions, SendProgress, SendReport,
-    SendStatus, WatchEvent, core::list_probe_slots,
+    SendStatus, core::list_probe_slots,
 };
 
 const SLOT_S: u32 = 600;
 
-pub async fn send_without_waiting(user: &User) -> SendReport {
-    let options = SendOptions::default().without_waiting();
-    user.send_with_options(&create_draft("note"), &options, pending()).await.unwrap()
-}
-
-async fn resolve_status(user: &User) -> SendStatus {
-    user.reopen().resolve_outbox().await.unwrap().remove(0).status
-}
-
 pub fn take_mix_requests(simulation: &Simulation) -> Vec<MixRequest> {
     simulation.lock().mixes.calls.drain(..).map(|call| call.2).collect()
-}
-
-fn count_saved_records(simulation: &Simulation) -> usize {
-    simulation.get_records(simulation.get_log(&get_ada())).len()
 }
 
 #[tokio::test(start_paused = true)]
@@ -73,7 +62,7 @@ async fn link_shows_the_same_calls_whatever_the_exit_answers() {
     use MixBehavior::{CorruptAnswer, FalseEpoch, ForgeReceipt, Honest, OmitReceipt};
     let mut observations = Vec::new();
     for behavior in [Honest, OmitReceipt, ForgeReceipt, FalseEpoch, CorruptAnswer] {
-        let simulation = Simulation::new(4);
+        let simulation = Simulation::with_mixes(4, 4, 1);
         let (user, start) = (User::new(&simulation), Instant::now());
         match send_into(&simulation, &user, behavior).await.outcome {
             Outcome::Saved(_) => assert_eq!(behavior, Honest),
@@ -103,7 +92,7 @@ async fn envelope_that_may_have_left_is_never_refused_or_sealed_again() {
     for behavior in
         rejections.into_iter().chain([MixBehavior::StallUpload, MixBehavior::DropEnvelope])
     {
-        let simulation = Simulation::new(4);
+        let simulation = Simulation::with_mixes(4, 4, 1);
         let user = User::new(&simulation);
         let report = send_into(&simulation, &user, behavior).await;
         match report.outcome {
@@ -126,7 +115,7 @@ async fn envelope_that_may_have_left_is_never_refused_or_sealed_again() {
 
 #[tokio::test(start_paused = true)]
 async fn send_is_not_refused_once_a_concurrent_command_may_have_uploaded_its_envelope() {
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let user = User::new(&simulation);
     let resolve_concurrently = async {
         sleep(Duration::from_secs(2)).await;
@@ -143,7 +132,7 @@ async fn send_is_not_refused_once_a_concurrent_command_may_have_uploaded_its_env
 async fn interrupted_send_reports_what_is_true_and_a_later_call_finishes_it() {
     let mut observed_states = Vec::new();
     for delay_ms in (5..2500).step_by(45) {
-        let simulation = Simulation::new(4);
+        let simulation = Simulation::with_mixes(4, 4, 1);
         let (user, draft) = (User::new(&simulation), create_draft("note"));
         let stop = sleep(Duration::from_millis(delay_ms));
         let report = user.send_with_options(&draft, &SendOptions::default(), stop).await.unwrap();
@@ -165,110 +154,9 @@ async fn interrupted_send_reports_what_is_true_and_a_later_call_finishes_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn send_that_is_interrupted_during_a_wait_for_the_lock_stores_no_envelope() {
-    for is_dropped in [false, true] {
-        let simulation = Simulation::with_mixes(4, 4, SLOT_S);
-        let (user, draft) = (User::new(&simulation), create_draft("note"));
-        let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
-        let interruption = async {
-            let is_reservation = |request: &MixRequest| matches!(request, MixRequest::Reserve(_));
-            while !take_mix_requests(&simulation).iter().any(is_reservation) {
-                sleep(Duration::from_millis(1)).await;
-            }
-            std::thread::spawn(move || {
-                other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
-            });
-            lock_sender.send(()).unwrap();
-            for _ in 0..100 {
-                advance(Duration::from_millis(10)).await;
-            }
-        };
-        if is_dropped {
-            tokio::select! {
-                result = user.send_draft(&draft) => panic!("{result:?}"),
-                () = interruption => {}
-            }
-        } else {
-            let options = SendOptions::default();
-            let report = user.send_with_options(&draft, &options, interruption).await.unwrap();
-            assert!(matches!(report.outcome, Outcome::Refused(_)), "{report:?}");
-        }
-        drop(lock_sender);
-        // The paused clock advances only after every blocking task has ended.
-        sleep(Duration::from_secs(1)).await;
-        let status = user.get_profile().get_draft_status(&draft.id).unwrap();
-        assert_eq!(status, Some(DraftStatus::Unsent(draft)), "dropped: {is_dropped}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft() {
-    let simulation = Simulation::new(4);
-    let (user, draft, options) =
-        (User::new(&simulation), create_draft("note"), SendOptions::default());
-    let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
-    std::thread::spawn(move || {
-        other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
-    });
-    lock_sender.send(()).unwrap();
-    let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
-    assert!(futures::poll!(&mut send).is_pending());
-    advance(Duration::from_secs(4)).await;
-    let report = send.await.unwrap();
-    assert!(matches!(report.outcome, Outcome::Refused(_)) && report.is_draft_stored);
-
-    drop(lock_sender);
-    let draft = create_draft("other note");
-    let report = user.send_with_options(&draft, &options, async {}).await.unwrap();
-    assert!(matches!(report.outcome, Outcome::Refused(_)) && report.is_draft_stored);
-    let status = user.get_profile().get_draft_status(&draft.id).unwrap();
-    assert_eq!((status, count_saved_records(&simulation)), (Some(DraftStatus::Unsent(draft)), 0));
-}
-
-/// journal/bug-binding-5.md
-#[tokio::test(start_paused = true)]
-async fn stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s() {
-    let simulation = Simulation::new(4);
-    let (user, draft, options) =
-        (User::new(&simulation), create_draft("note"), SendOptions::default());
-    let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
-    std::thread::spawn(move || {
-        other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
-    });
-    lock_sender.send(()).unwrap();
-    let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
-    assert!(futures::poll!(&mut send).is_pending());
-    advance(Duration::from_secs(4)).await;
-    assert!(matches!(send.await.unwrap().outcome, Outcome::Refused(_)));
-    drop(lock_sender);
-    // A write waits until the lock is released.
-    user.get_profile().write(|_| Ok(())).unwrap();
-    let drafts = user.get_profile().list_drafts().unwrap();
-    assert_eq!(drafts, std::slice::from_ref(&draft), "the stopped send left no draft");
-}
-
-#[tokio::test(start_paused = true)]
-async fn stopped_send_under_a_lock_does_not_call_a_sent_draft_refused() {
-    let simulation = Simulation::new(4);
-    let (user, draft, options) =
-        (User::new(&simulation), create_draft("note"), SendOptions::default());
-    assert!(matches!(user.send_draft(&draft).await.unwrap().outcome, Outcome::Saved(_)));
-    let (other_process, (lock_sender, lock_receiver)) = (user.reopen(), mpsc::sync_channel(0));
-    std::thread::spawn(move || {
-        other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
-    });
-    lock_sender.send(()).unwrap();
-    let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
-    assert!(futures::poll!(&mut send).is_pending());
-    advance(Duration::from_secs(4)).await;
-    let error = send.await.map(|report| report.outcome).unwrap_err();
-    assert!(error.to_string().contains("sent already"), "{error}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_disk_failure_is_an_error() {
     for write_count in 0..4 {
-        let simulation = Simulation::new(4);
+        let simulation = Simulation::with_mixes(4, 4, 1);
         let user = User::new(&simulation);
         let client = user.reopen();
         client.get_profile().kill_after_writes(write_count);
@@ -281,24 +169,8 @@ async fn nothing_leaves_before_the_envelope_is_stored_and_no_later_disk_failure_
 }
 
 #[tokio::test(start_paused = true)]
-async fn sync_collects_a_receipt_once_it_is_due_and_says_when_that_is() {
-    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
-    let user = User::new(&simulation);
-    let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
-    take_mix_requests(&simulation);
-    let report = user.sync(&FetchOptions::default()).await.unwrap();
-    assert_eq!(report.completeness.get_next_sync_ms(), Some(due_ms));
-    assert_eq!(take_mix_requests(&simulation), []);
-
-    simulation.lock().ledger.time_ms = due_ms;
-    let report = user.sync(&FetchOptions::default()).await.unwrap();
-    assert!(matches!(user.get_profile().list_outbox().unwrap()[0].status, SendStatus::Saved(_)));
-    assert_eq!((report.finished_sends.len(), report.completeness.next_collection_ms), (1, None));
-}
-
-#[tokio::test(start_paused = true)]
 async fn sync_without_a_quorum_leaves_a_receipt_to_the_outbox() {
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let user = User::new(&simulation);
     let _ = send_without_waiting(&user).await;
     take_mix_requests(&simulation);
@@ -308,29 +180,11 @@ async fn sync_without_a_quorum_leaves_a_receipt_to_the_outbox() {
     assert!(matches!(resolve_status(&user).await, SendStatus::Saved(_)));
 }
 
-#[tokio::test(start_paused = true)]
-async fn watch_collects_only_the_receipts_that_no_send_waits_for() {
-    let simulation = Simulation::new(4);
-    let (user, finished_ids) = (User::new(&simulation), Mutex::new(Vec::new()));
-    let other_process = user.reopen();
-    let watch = other_process.watch(Duration::from_secs(10), |event| {
-        if let WatchEvent::SendFinished(entry) = event {
-            finished_ids.lock().push(entry.get_id());
-        }
-    });
-    let send_twice = async {
-        let _ = user.send_saved(&get_ada(), "awaited").await;
-        send_without_waiting(&user).await.id.unwrap()
-    };
-    let (id, _) = tokio::join!(send_twice, timeout(Duration::from_secs(30), watch));
-    assert_eq!((finished_ids.into_inner(), take_mix_requests(&simulation).len()), (vec![id], 8));
-}
-
 /// A receipt takes longer to open than its absence, and a lying exit chooses between them by mailbox.
 #[tokio::test(start_paused = true)]
 async fn no_request_for_an_answer_waits_until_another_answer_is_opened_and_stored() {
     const SEND_COUNT: usize = 17;
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let user = User::new(&simulation);
     for _ in 0..SEND_COUNT {
         let _ = send_without_waiting(&user).await;
@@ -358,34 +212,10 @@ async fn no_request_for_an_answer_waits_until_another_answer_is_opened_and_store
     assert!(entries.unwrap().iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
 }
 
-/// journal/bug-collect-1.md
-#[tokio::test(start_paused = true)]
-async fn commit_count_of_a_collection_does_not_grow_with_its_receipts() {
-    let mut commit_counts = Vec::new();
-    for send_count in [1, 20] {
-        let simulation = Simulation::new(4);
-        let user = User::new(&simulation);
-        for _ in 0..send_count {
-            let _ = send_without_waiting(&user).await;
-        }
-        simulation.advance_time(60_000);
-        // Bytes 24 to 27 of an SQLite file count its commits.
-        let read_commit_count = || {
-            let bytes = std::fs::read(user.directory.path().join("profile.db")).unwrap();
-            u32::from_be_bytes(bytes[24..28].try_into().unwrap())
-        };
-        let start_count = read_commit_count();
-        let entries = user.resolve_outbox().await.unwrap();
-        assert!(entries.iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
-        commit_counts.push(read_commit_count() - start_count);
-    }
-    assert_eq!(commit_counts, [1, 1]);
-}
-
 /// A lying exit chooses the checkpoint by mailbox, and a lying server then presents it in a response.
 #[tokio::test(start_paused = true)]
 async fn checkpoint_of_an_opened_answer_is_verified_again_when_a_server_sends_it() {
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let user = User::new(&simulation);
     let outcome = send_into(&simulation, &user, MixBehavior::Honest).await.outcome;
     let Outcome::Saved(receipt) = outcome else { panic!("{outcome:?}") };
@@ -395,40 +225,11 @@ async fn checkpoint_of_an_opened_answer_is_verified_again_when_a_server_sends_it
 }
 
 #[tokio::test(start_paused = true)]
-async fn watch_starts_collections_at_whole_seconds_however_long_the_last_one_took() {
-    let simulation = Simulation::new(4);
-    let user = User::new(&simulation);
-    let _ = send_without_waiting(&user).await;
-    simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
-    simulation.take_calls();
-    let start = Instant::now();
-    let _ = timeout(Duration::from_secs(20), user.watch(Duration::from_secs(60), drop)).await;
-    let mut calls = simulation.take_calls();
-    calls.retain(|call| call.request.is_send());
-    calls.dedup_by_key(|call| call.operation);
-    let times = Vec::from_iter(calls.iter().map(|call| call.time - start));
-    assert!(times.len() > 2 && times.iter().all(|time| time.subsec_millis() == 0), "{times:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn sync_reports_a_receipt_although_another_send_outlasts_its_time_budget() {
-    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
-    let user = User::new(&simulation);
-    let first = send_without_waiting(&user).await;
-    simulation.lock().ledger.time_ms = first.receipt_due_ms.unwrap();
-    simulation.set_mix_behavior(MixBehavior::StallUpload);
-    assert!(timeout(Duration::from_secs(5), send_without_waiting(&user)).await.is_err());
-    let options = FetchOptions::default().with_time_budget(Duration::from_secs(5));
-    let finished_sends = user.sync(&options).await.unwrap().finished_sends;
-    assert_eq!(Vec::from_iter(finished_sends.iter().map(|it| it.get_id())), [first.id.unwrap()]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn collection_ends_once_no_answer_can_exist() {
     for (behavior, limit_ms) in
         [(MixBehavior::WithholdAnswer, 70 * 60_000), (MixBehavior::Dead, 7 * DAY_MS)]
     {
-        let simulation = Simulation::new(4);
+        let simulation = Simulation::with_mixes(4, 4, 1);
         let user = User::new(&simulation);
         let _ = send_without_waiting(&user).await;
         simulation.set_mix_behavior(behavior);
@@ -472,16 +273,6 @@ async fn probe_takes_as_long_from_its_offer_to_its_reservation_as_a_send() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn request_without_a_receipt_still_gets_its_reply() {
-    let simulation = Simulation::new(4);
-    let (reporter, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
-    let id = send_into(&simulation, &source, MixBehavior::OmitReceipt).await.id.unwrap();
-    reporter.fetch_fresh().await;
-    let _ = reporter.reply(&id, &create_note("answer")).await.unwrap();
-    assert_eq!(list_notes(&source.fetch_fresh().await), ["answer"]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn network_without_a_working_mix_refuses_and_weak_mixes_cause_a_warning() {
     for (mix_count, expected_cause) in [(0, "lists no mix"), (4, "no mix gave an offer")] {
         let simulation = Simulation::with_mixes(4, mix_count, 1);
@@ -522,7 +313,7 @@ async fn entry_that_fails_for_seconds_costs_no_slot_and_a_dead_route_costs_one()
 #[tokio::test(start_paused = true)]
 async fn send_whose_calls_each_outlast_a_slot_takes_a_later_one() {
     for delay_ms in [700, 1300, 2500] {
-        let simulation = Simulation::new(4);
+        let simulation = Simulation::with_mixes(4, 4, 1);
         let behavior = MixBehavior::DelayRequests(Duration::from_millis(delay_ms));
         let outcome = send_into(&simulation, &User::new(&simulation), behavior).await.outcome;
         assert!(matches!(outcome, Outcome::Saved(_)), "{delay_ms} ms: {outcome:?}");
@@ -568,7 +359,7 @@ async fn sync_leaves_the_receipt_of_a_hanging_entry_to_the_next_call() {
 
 #[tokio::test(start_paused = true)]
 async fn syncs_leave_an_overdue_receipt_to_the_outbox_after_three_requests() {
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let user = User::new(&simulation);
     let _ = send_without_waiting(&user).await;
     // A simulated mix releases a record at the first request for its answer.
@@ -604,4 +395,56 @@ async fn collection_returns_the_failure_of_a_repeated_upload() {
     let status = user.get_profile().list_outbox().unwrap().remove(0).status;
     assert!(matches!(status, SendStatus::Uploading(..)), "{status:?}");
     assert!(cause.is_some(), "the failed upload was not returned");
+}
+
+/// Sends a request while the mixes have `behavior`.
+pub async fn send_into(simulation: &Simulation, user: &User, behavior: MixBehavior) -> SendReport {
+    simulation.set_mix_behavior(behavior);
+    let report = user.send(&get_ada(), &create_note("in flight")).await.unwrap();
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    report
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_refuses_a_lost_record_only_after_its_expiry_and_while_its_period_is_retained() {
+    // The second entry stays pending, since its mix never answers.
+    for later_behavior in [MixBehavior::Honest, MixBehavior::Dead] {
+        let simulation = Simulation::with_mixes(4, 4, 1);
+        let (user, late_user) = (User::new(&simulation), User::new(&simulation));
+        simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+        let (draft, options) = (create_draft("lost"), SendOptions::default().without_waiting());
+        for user in [&user, &late_user] {
+            assert!(user.send_with_options(&draft, &options, pending()).await.unwrap().is_accepted);
+        }
+        simulation.set_mix_behavior(later_behavior);
+        let entry = user.get_profile().list_outbox().unwrap().remove(0);
+        let expiry_ms = u64::from(entry.submission.record.get_expiry_s()) * 1000;
+        simulation.lock().ledger.time_ms = expiry_ms - 1000;
+        assert_ne!(search_status(&user).await, SendStatus::Refused);
+        simulation.lock().ledger.time_ms = expiry_ms + 1;
+        assert_eq!(search_status(&user).await, SendStatus::Refused, "{later_behavior:?}");
+        let status = user.get_profile().get_draft_status(&draft.id).unwrap();
+        assert_eq!(status, Some(DraftStatus::Unsent(draft)));
+
+        simulation.advance_time(3 * PERIOD_MS);
+        simulation.take_calls();
+        assert_eq!(search_status(&late_user).await, SendStatus::Unresolvable);
+        assert!(!names_a_mailbox(&simulation));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outbox_finishes_an_interrupted_upload_without_a_quorum() {
+    let simulation = Simulation::with_mixes(4, 4, 600);
+    let user = User::new(&simulation);
+    let send = send_into(&simulation, &user, MixBehavior::StallUpload);
+    timeout(Duration::from_secs(10), send).await.unwrap_err();
+    simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
+    simulation.set_all(Behavior::NoQuorum);
+    assert!(matches!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Accepted(_)));
+
+    simulation.advance_time(1_200_000);
+    simulation.set_mix_behavior(MixBehavior::Honest);
+    simulation.set_all(Behavior::Honest);
+    assert!(matches!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Saved(_)));
 }

@@ -2,32 +2,19 @@
 
 use std::{future::pending, time::Duration};
 
-use qcf_protocol::{Request, Submission};
+use qcf_protocol::{Submission, mixing::MixingRequest};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    simulated_mixes::MixBehavior,
+    sending::{names_a_mailbox, search_status, send_into, send_without_waiting},
+    simulated_mixing::MixingBehavior,
     simulation::{Behavior, Call, Simulation},
     user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada},
 };
 use crate::{
     Draft, DraftStatus, Error, InputError, OutboxEntry, Outcome, Recipient, SendOptions,
-    SendReport, SendStatus, explanation::describe_entry,
+    SendStatus, explanation::describe_entry,
 };
-
-/// Sends a request while the mixes have `behavior`.
-pub async fn send_into(simulation: &Simulation, user: &User, behavior: MixBehavior) -> SendReport {
-    simulation.set_mix_behavior(behavior);
-    let report = user.send(&get_ada(), &create_note("in flight")).await.unwrap();
-    simulation.set_mix_behavior(MixBehavior::Honest);
-    report
-}
-
-/// Returns whether a call since the last check has named a mailbox to a server.
-fn names_a_mailbox(simulation: &Simulation) -> bool {
-    let is_plain = |call: &Call| matches!(&call.request, Request::Fresh(_, it) if it.0.is_empty());
-    !simulation.take_calls().iter().all(is_plain)
-}
 
 /// Stores what a release without mixes left of a send that got no receipt.
 fn store_unknown_entry(simulation: &Simulation, user: &User) -> Submission {
@@ -54,7 +41,8 @@ async fn send_without_a_quorum_is_refused_and_creates_no_record() {
     let report = user.send(&get_ada(), &create_note("lost")).await.unwrap();
     assert!(start.elapsed() < Duration::from_secs(30));
     assert!(matches!(report.outcome, Outcome::Refused(_)) && report.id.is_none());
-    assert!(simulation.take_calls().iter().all(|call| matches!(call.request, Request::Fresh(..))));
+    let is_terms = |call: &Call| matches!(call.get_mixing_request(), Some(MixingRequest::Terms(_)));
+    assert!(simulation.take_calls().iter().all(is_terms));
     assert!(user.get_profile().list_outbox().unwrap().is_empty());
 }
 
@@ -62,7 +50,7 @@ async fn send_without_a_quorum_is_refused_and_creates_no_record() {
 async fn draft_of_a_refused_record_can_be_sent_again_once() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
-    let refused_id = send_into(&simulation, &user, MixBehavior::OfflineUpload).await.id.unwrap();
+    let refused_id = send_into(&simulation, &user, MixingBehavior::OfflineUpload).await.id.unwrap();
     let profile = user.get_profile();
     assert!(profile.list_mailboxes().unwrap().is_empty());
     let draft = profile.get_sent_draft(&refused_id).unwrap().unwrap();
@@ -134,18 +122,12 @@ async fn search_for_an_unknown_outcome_continues_after_each_cancellation() {
     }
 }
 
-/// Returns the status of the only entry after a search.
-async fn search_status(user: &User) -> SendStatus {
-    user.reopen().search_unknown_records().await.unwrap();
-    user.get_profile().list_outbox().unwrap().remove(0).status
-}
-
 #[tokio::test(start_paused = true)]
-async fn search_finds_the_receipt_that_a_mix_has_withheld_also_before_the_expiry() {
+async fn search_finds_the_receipt_of_an_ambiguous_fingerprint_also_before_the_expiry() {
     for delay_ms in [0, 29 * DAY_MS] {
         let simulation = Simulation::new(4);
         let user = User::new(&simulation);
-        let report = send_into(&simulation, &user, MixBehavior::OmitReceipt).await;
+        let report = send_into(&simulation, &user, MixingBehavior::RepeatFingerprint).await;
         assert!(matches!(report.outcome, Outcome::Unresolvable));
         simulation.advance_time(delay_ms);
         assert!(matches!(search_status(&user).await, SendStatus::Saved(_)), "{delay_ms} ms");
@@ -156,36 +138,8 @@ async fn search_finds_the_receipt_that_a_mix_has_withheld_also_before_the_expiry
 }
 
 #[tokio::test(start_paused = true)]
-async fn search_refuses_a_lost_record_only_after_its_expiry_and_while_its_period_is_retained() {
-    // The second entry stays pending, since its mix never answers.
-    for later_behavior in [MixBehavior::Honest, MixBehavior::Dead] {
-        let simulation = Simulation::new(4);
-        let (user, late_user) = (User::new(&simulation), User::new(&simulation));
-        simulation.set_mix_behavior(MixBehavior::DropEnvelope);
-        let (draft, options) = (create_draft("lost"), SendOptions::default().without_waiting());
-        for user in [&user, &late_user] {
-            assert!(user.send_with_options(&draft, &options, pending()).await.unwrap().is_accepted);
-        }
-        simulation.set_mix_behavior(later_behavior);
-        let entry = user.get_profile().list_outbox().unwrap().remove(0);
-        let expiry_ms = u64::from(entry.submission.record.get_expiry_s()) * 1000;
-        simulation.lock().ledger.time_ms = expiry_ms - 1000;
-        assert_ne!(search_status(&user).await, SendStatus::Refused);
-        simulation.lock().ledger.time_ms = expiry_ms + 1;
-        assert_eq!(search_status(&user).await, SendStatus::Refused, "{later_behavior:?}");
-        let status = user.get_profile().get_draft_status(&draft.id).unwrap();
-        assert_eq!(status, Some(DraftStatus::Unsent(draft)));
-
-        simulation.advance_time(3 * PERIOD_MS);
-        simulation.take_calls();
-        assert_eq!(search_status(&late_user).await, SendStatus::Unresolvable);
-        assert!(!names_a_mailbox(&simulation));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn search_shows_no_mailbox_for_a_receipt_that_is_not_due_or_can_be_collected() {
-    let simulation = Simulation::with_mixes(4, 4, 600);
+    let simulation = Simulation::with_slots(4, 600);
     let (user, options) = (User::new(&simulation), SendOptions::default().without_waiting());
     let report = user.send_with_options(&create_draft("note"), &options, pending()).await.unwrap();
     assert!(matches!(search_status(&user).await, SendStatus::Accepted(_)));
@@ -195,32 +149,16 @@ async fn search_shows_no_mailbox_for_a_receipt_that_is_not_due_or_can_be_collect
 }
 
 #[tokio::test(start_paused = true)]
-async fn outbox_finishes_an_interrupted_upload_without_a_quorum() {
-    let simulation = Simulation::with_mixes(4, 4, 600);
-    let user = User::new(&simulation);
-    let send = send_into(&simulation, &user, MixBehavior::StallUpload);
-    timeout(Duration::from_secs(10), send).await.unwrap_err();
-    simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
-    simulation.set_all(Behavior::NoQuorum);
-    assert!(matches!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Accepted(_)));
-
-    simulation.advance_time(1_200_000);
-    simulation.set_mix_behavior(MixBehavior::Honest);
-    simulation.set_all(Behavior::Honest);
-    assert!(matches!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Saved(_)));
-}
-
-#[tokio::test(start_paused = true)]
 async fn copy_of_a_note_is_found_while_it_has_no_receipt_and_after_its_refusal() {
     let simulation = Simulation::new(4);
     let (source, draft, copy) = (User::new(&simulation), create_draft("tip"), create_draft("tip"));
     let (profile, options) = (source.get_profile(), SendOptions::default().without_waiting());
-    simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    simulation.set_mixing_behavior(MixingBehavior::AbandonBatch);
     let report = source.send_with_options(&draft, &options, pending()).await.unwrap();
     let id = report.id.unwrap();
     assert_eq!([&draft, &copy].map(|it| profile.find_unknown_copy(it).unwrap()), [None, Some(id)]);
 
-    simulation.set_mix_behavior(MixBehavior::Honest);
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
     let copy_id = source.send_draft(&copy).await.unwrap().id.unwrap();
     assert_eq!(profile.find_resent_copy(&id).unwrap(), None);
     simulation.advance_time(2 * 3_600_000);
@@ -244,7 +182,7 @@ async fn refused_resend_of_a_saved_note_is_not_called_safe_to_send_again() {
     let source = User::new(&simulation);
     let (profile, options) = (source.get_profile(), SendOptions::default().without_waiting());
     let _ = source.send_draft(&create_draft("tip")).await.unwrap();
-    simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    simulation.set_mixing_behavior(MixingBehavior::AbandonBatch);
     let report = source.send_with_options(&create_draft("tip"), &options, pending()).await.unwrap();
     simulation.advance_time(2 * 3_600_000);
     source.search_unknown_records().await.unwrap();
@@ -262,10 +200,10 @@ async fn saved_note_is_kept_while_a_refused_entry_holds_it_too() {
     let simulation = Simulation::new(4);
     let source = User::new(&simulation);
     let (profile, options) = (source.get_profile(), SendOptions::default().without_waiting());
-    simulation.set_mix_behavior(MixBehavior::DropEnvelope);
+    simulation.set_mixing_behavior(MixingBehavior::AbandonBatch);
     let report = source.send_with_options(&create_draft("tip"), &options, pending()).await.unwrap();
     let id = report.id.unwrap();
-    simulation.set_mix_behavior(MixBehavior::Honest);
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
     let copy_id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
     let other_id = source.send_saved(&get_ada(), "other").await.id.unwrap();
     simulation.advance_time(2 * 3_600_000);
@@ -290,9 +228,9 @@ async fn collection_returns_a_failure_that_follows_its_checkpoint() {
     let (source, options) = (User::new(&simulation), SendOptions::default().without_waiting());
     let _ = source.send_with_options(&create_draft("tip"), &options, pending()).await.unwrap();
     simulation.advance_time(1_200_000);
-    simulation.set_mix_behavior(MixBehavior::Dead);
+    simulation.set_mixing_behavior(MixingBehavior::FailCollection);
     assert!(source.collect_receipts().await.unwrap().is_some(), "the failure was not returned");
-    simulation.set_mix_behavior(MixBehavior::Honest);
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
     assert!(source.collect_receipts().await.unwrap().is_none());
     assert!(matches!(source.get_profile().list_outbox().unwrap()[0].status, SendStatus::Saved(_)));
 }
@@ -301,7 +239,7 @@ async fn collection_returns_a_failure_that_follows_its_checkpoint() {
 async fn entry_says_that_its_period_is_deleted_once_the_profile_has_fetched() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
-    let id = super::mixes::send_without_waiting(&user).await.id.unwrap();
+    let id = send_without_waiting(&user).await.id.unwrap();
     let entry = user.get_profile().get_outbox_entry(&id).unwrap().unwrap();
     let describe =
         || describe_entry(user.get_profile(), &entry, &simulation.initial_network).unwrap();

@@ -131,12 +131,12 @@ async fn polling_starts_at_a_day_boundary_and_lasts_a_fixed_time() {
     source.fetch_fresh().await;
     assert_eq!(source.get_profile().list_mailboxes().unwrap().len(), 1);
     simulation.advance_time(2 * DAY_MS);
-    simulation.lock().mixes.calls.clear();
+    simulation.take_calls();
     assert_eq!(
         expect_input_error(reporter.reply(&request_id, &create_note("late")).await),
         InputError::ReplyTooLate
     );
-    assert!(simulation.lock().mixes.calls.is_empty());
+    assert!(!simulation.take_calls().iter().any(|call| call.is_upload()));
     source.fetch_fresh().await;
     assert!(source.get_profile().list_mailboxes().unwrap().is_empty());
     let open_requests =

@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{
-    Digest, LogId, ReceiptProof, Record, RecordGroup, Request, Response, Slot, Submission,
+    Digest, LogId, ReceiptProof, Record, RecordGroup, Request, Response, Slot,
     envelope::{
         InnerEnvelope, MixRejection, MixRequest, MixResponse, Offer, Reservation, Role,
         SealedAnswer, SlotSecret, VerifiedOffer,
@@ -15,9 +15,8 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep};
 
 use super::simulation::{Behavior, ROUND_TRIP, Simulation, State};
-use crate::{
-    RecordBuilder,
-    transport::{ErrorKind, OperationContext, OperationId, TransportError, TransportResponse},
+use crate::transport::{
+    ErrorKind, OperationContext, OperationId, TransportError, TransportResponse,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,19 +69,6 @@ pub struct Mixes {
 impl Simulation {
     pub fn set_mix_behavior(&self, behavior: MixBehavior) {
         self.lock().mixes.behavior = behavior;
-    }
-
-    /// Calls `create` with a builder for the current slot.
-    pub fn create_record<T>(&self, create: impl FnOnce(RecordBuilder) -> T) -> T {
-        let ledger = &self.lock().ledger;
-        create(RecordBuilder::new(
-            &ledger.network,
-            &ledger.network.get_slot_at(ledger.time_ms).unwrap(),
-        ))
-    }
-
-    pub fn save_record(&self, submission: &Submission) {
-        self.lock().release_record(submission.log, submission.record);
     }
 
     pub(super) async fn answer_mix_call(

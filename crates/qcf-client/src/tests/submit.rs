@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use qcf_protocol::{LogId, Rejection, Submission};
 
 use super::{
-    simulated_mixes::MixBehavior,
     simulation::{Behavior, LIES, Simulation},
     user::{DAY_MS, PERIOD_MS},
 };
@@ -114,7 +113,6 @@ async fn record_that_expires_in_flight_is_refused_by_the_log() {
 async fn health_check_names_wrong_shares_and_forged_or_missing_receipts() {
     use HealthState::*;
     let (simulation, timeout) = (Simulation::new(7), Duration::from_secs(8));
-    simulation.lock().mixes.behavior = MixBehavior::WithholdAnswer;
     simulation.lock().ledger.servers[2].share[31] ^= 1;
     // The work of the probe needs a beacon from then on.
     simulation.advance_time(3_600_000);
@@ -135,7 +133,6 @@ async fn health_check_names_wrong_shares_and_forged_or_missing_receipts() {
 async fn health_check_fails_if_the_quorum_or_the_link_is_lost_before_the_receipts() {
     for behavior in [Behavior::NoQuorum, Behavior::Offline] {
         let (simulation, timeout) = (Simulation::new(4), Duration::from_secs(8));
-        simulation.lock().mixes.behavior = MixBehavior::WithholdAnswer;
         let core = simulation.create_core();
         let health = core.check_health(timeout).await;
         assert_eq!(health.active_count, 4);

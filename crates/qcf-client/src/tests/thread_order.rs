@@ -102,7 +102,7 @@ async fn thread_of_the_last_hour_is_in_order_on_both_sides_and_after_a_restore()
 
 #[tokio::test(start_paused = true)]
 async fn request_of_the_slot_that_ends_a_period_is_dated_at_that_slot() {
-    let simulation = Simulation::with_mixes(4, 4, 600);
+    let simulation = Simulation::with_slots(4, 600);
     let reporter = User::register(&simulation, &get_ada());
     let start_ms = simulation.initial_network.get_schedule().get_period_end_ms(0) - 10 * MINUTE_MS;
     simulation.lock().ledger.time_ms = start_ms + MINUTE_MS;

@@ -6,7 +6,6 @@ use super::*;
 async fn servers_of_an_epoch_that_the_relay_learns_late_are_never_invalid() {
     for (lag, expected) in [(6, HealthState::Active), (600, HealthState::Stale)] {
         let simulation = Simulation::new(4);
-        simulation.lock().mixes.behavior = MixBehavior::WithholdAnswer;
         let core = simulation.create_core();
         simulation.change_parameters(|_| {});
         simulation.lock().is_relay_withholding_transitions = true;

@@ -12,7 +12,7 @@ use crate::{
     tests::{
         simulated_mixes::MixBehavior,
         simulation::{Behavior, Simulation},
-        user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
+        user::{User, create_draft, get_ada, get_bob, list_notes},
     },
 };
 
@@ -125,7 +125,7 @@ async fn request_whose_upload_was_interrupted_is_saved_with_its_backup_or_stays_
 
 #[tokio::test(start_paused = true)]
 async fn backup_whose_mix_lost_it_is_sent_again_only_on_request() {
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let (source, _) = create_source(&simulation).await;
     simulation.set_mix_behavior(MixBehavior::DropEnvelope);
     let id = send_without_waiting(&source).await.id.unwrap();
@@ -139,66 +139,6 @@ async fn backup_whose_mix_lost_it_is_sent_again_only_on_request() {
     assert_eq!(source.back_up_requests().await.unwrap(), [id]);
     simulation.set_all(Behavior::Honest);
     assert_eq!(source.back_up_requests().await.unwrap(), []);
-}
-
-#[tokio::test(start_paused = true)]
-async fn request_that_another_codename_restored_is_backed_up_under_the_own_one() {
-    // The records of a period's last hour and of the next one's first minutes have close expiries.
-    for send_time_ms in [DAY_MS, PERIOD_MS - 120_000, PERIOD_MS + 1000] {
-        let simulation = Simulation::new(4);
-        let reporter = User::register(&simulation, &get_ada());
-        let start_ms = simulation.initial_network.get_schedule().start_ms;
-        simulation.lock().ledger.time_ms = start_ms + send_time_ms;
-        let (source, first_codename) = create_source(&simulation).await;
-        let id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
-        simulation.advance_time(DAY_MS);
-
-        let (device, codename) = create_source(&simulation).await;
-        device.restore_requests(&get_ada(), &first_codename).await.unwrap();
-        assert_eq!(device.get_profile().list_missing_backups().unwrap(), [id]);
-        assert_eq!(device.back_up_requests().await.unwrap(), []);
-        reporter.fetch_fresh().await;
-        let _ = reporter.reply(&id, &create_note("who?")).await.unwrap();
-
-        let last_device = User::new(&simulation);
-        let report = last_device.restore_requests(&get_ada(), &codename).await.unwrap();
-        assert_eq!(report.request_ids, [id]);
-        assert_eq!(list_notes(&last_device.fetch_fresh().await), ["who?"]);
-        assert_eq!(last_device.get_profile().list_missing_backups().unwrap(), []);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn reply_that_ends_unknown_stays_unconfirmed() {
-    let simulation = Simulation::with_mixes(4, 4, SLOT_S);
-    let (source, reporter) = (User::new(&simulation), User::register(&simulation, &get_ada()));
-    let request_id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
-    reporter.fetch_fresh().await;
-    let id = reporter.reply(&request_id, &create_note("answer")).await.unwrap().id.unwrap();
-    let profile = reporter.get_profile();
-    assert!(profile.list_unconfirmed_requests().unwrap().is_empty());
-    let stored = profile.write(|transaction| {
-        let mut entry = transaction.get::<crate::OutboxEntry>(&id)?.unwrap();
-        entry.status = crate::SendStatus::Unknown;
-        transaction.put(&entry)
-    });
-    stored.unwrap();
-    assert_eq!(profile.list_unconfirmed_requests().unwrap().len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn backup_that_is_being_prepared_does_not_leave_after_the_deletion_of_its_request() {
-    let simulation = Simulation::new(4);
-    let source = User::new(&simulation);
-    let deleted_id = source.send_saved(&get_ada(), "deleted").await.id.unwrap();
-    let kept_id = source.send_saved(&get_ada(), "kept").await.id.unwrap();
-    let codename = source.get_codename().await.unwrap();
-    let mut backup = pin!(source.back_up_requests());
-    timeout(Duration::from_millis(5), &mut backup).await.unwrap_err();
-    source.get_profile().delete(&deleted_id).unwrap();
-    assert_eq!(backup.await.unwrap(), []);
-    let report = User::new(&simulation).restore_requests(&get_ada(), &codename).await.unwrap();
-    assert_eq!(report.request_ids, [kept_id]);
 }
 
 #[tokio::test(start_paused = true)]

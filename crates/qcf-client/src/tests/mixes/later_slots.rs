@@ -101,7 +101,7 @@ async fn send_that_is_suspended_at_any_time_before_its_upload_takes_a_later_slot
 
 #[tokio::test(start_paused = true)]
 async fn send_that_sleeps_while_it_stores_its_envelope_seals_another() {
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let (user, agreed_time) = (User::new(&simulation), simulation.clone());
     let first_upload = std::sync::Once::new();
     let options = SendOptions::default().with_progress(move |progress| {
@@ -141,7 +141,7 @@ fn sleep_before_upload(simulation: &std::sync::Arc<Simulation>, duration_s: u64)
 
 #[tokio::test(start_paused = true)]
 async fn note_that_awaits_its_second_envelope_is_being_sent_and_never_refused() {
-    let simulation = Simulation::new(4);
+    let simulation = Simulation::with_mixes(4, 4, 1);
     let (user, draft) = (User::new(&simulation), create_draft("note"));
     let (profile, options) = (user.get_profile(), sleep_before_upload(&simulation, 60));
     let mut send = pin!(user.send_with_options(&draft, &options, pending()));

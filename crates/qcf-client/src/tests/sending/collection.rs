@@ -1,0 +1,230 @@
+//! Later calls that finish a send.
+
+use super::*;
+use crate::WatchEvent;
+
+#[tokio::test(start_paused = true)]
+async fn sync_collects_a_receipt_once_it_is_due_and_says_when_that_is() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
+    simulation.take_calls();
+    let report = user.sync(&FetchOptions::default()).await.unwrap();
+    assert_eq!(report.completeness.get_next_sync_ms(), Some(due_ms));
+    assert_eq!(take_collection_count(&simulation), 0);
+
+    simulation.lock().ledger.time_ms = due_ms;
+    let report = user.sync(&FetchOptions::default()).await.unwrap();
+    assert!(matches!(user.get_profile().list_outbox().unwrap()[0].status, SendStatus::Saved(_)));
+    assert_eq!((report.finished_sends.len(), report.completeness.next_collection_ms), (1, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_without_a_quorum_leaves_a_receipt_to_the_outbox() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let _ = send_without_waiting(&user).await;
+    simulation.take_calls();
+    simulation.set_all(Behavior::NoQuorum);
+    let _ = user.sync(&FetchOptions::default()).await;
+    assert_eq!(take_collection_count(&simulation), 0);
+    assert!(matches!(resolve_status(&user).await, SendStatus::Saved(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_collects_only_the_receipts_that_no_send_waits_for() {
+    let simulation = Simulation::new(4);
+    let (user, finished_ids) = (User::new(&simulation), Mutex::new(Vec::new()));
+    let other_process = user.reopen();
+    let watch = other_process.watch(Duration::from_secs(10), |event| {
+        if let WatchEvent::SendFinished(entry) = event {
+            finished_ids.lock().push(entry.get_id());
+        }
+    });
+    let send_twice = async {
+        let _ = user.send_saved(&get_ada(), "awaited").await;
+        send_without_waiting(&user).await.id.unwrap()
+    };
+    let (id, _) = tokio::join!(send_twice, timeout(Duration::from_secs(30), watch));
+    assert_eq!((finished_ids.into_inner(), take_collection_count(&simulation)), (vec![id], 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_request_for_a_manifest_waits_until_another_is_searched_and_stored() {
+    const SEND_COUNT: usize = 17;
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    for _ in 0..SEND_COUNT {
+        let _ = send_without_waiting(&user).await;
+    }
+    simulation.take_calls();
+    simulation.advance_time(60_000);
+    let count_requests = || {
+        let calls = simulation.lock().calls.clone().into_iter().filter(Call::is_collection);
+        HashSet::<_>::from_iter(calls.map(|call| call.operation)).len()
+    };
+    let count_requests_with_profile_locked = async {
+        while count_requests() == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let (other_process, (sender, receiver)) = (user.reopen(), mpsc::sync_channel(0));
+        std::thread::spawn(move || {
+            other_process.get_profile().write(|_| Ok(receiver.iter().count()))
+        });
+        sender.send(()).unwrap();
+        for _ in 0..100 {
+            advance(Duration::from_millis(10)).await;
+        }
+        count_requests()
+    };
+    let (entries, request_count) =
+        tokio::join!(user.resolve_outbox(), count_requests_with_profile_locked);
+    assert_eq!(request_count, SEND_COUNT);
+    assert!(entries.unwrap().iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
+}
+
+/// journal/bug-collect-1.md
+#[tokio::test(start_paused = true)]
+async fn commit_count_of_a_collection_does_not_grow_with_its_receipts() {
+    let mut commit_counts = Vec::new();
+    for send_count in [1, 20] {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        for _ in 0..send_count {
+            let _ = send_without_waiting(&user).await;
+        }
+        simulation.advance_time(60_000);
+        // Bytes 24 to 27 of an SQLite file count its commits.
+        let read_commit_count = || {
+            let bytes = std::fs::read(user.directory.path().join("profile.db")).unwrap();
+            u32::from_be_bytes(bytes[24..28].try_into().unwrap())
+        };
+        let start_count = read_commit_count();
+        let entries = user.resolve_outbox().await.unwrap();
+        assert!(entries.iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
+        commit_counts.push(read_commit_count() - start_count);
+    }
+    assert_eq!(commit_counts, [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_starts_collections_at_whole_seconds_however_long_the_last_one_took() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let _ = send_without_waiting(&user).await;
+    simulation.set_mixing_behavior(MixingBehavior::StallBatches);
+    simulation.take_calls();
+    let start = Instant::now();
+    let _ = timeout(Duration::from_secs(20), user.watch(Duration::from_secs(60), drop)).await;
+    let mut calls = simulation.take_calls();
+    calls.retain(|call| call.request.is_send());
+    calls.dedup_by_key(|call| call.operation);
+    let times = Vec::from_iter(calls.iter().map(|call| call.time - start));
+    assert!(times.len() > 2 && times.iter().all(|time| time.subsec_millis() == 0), "{times:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_reports_a_receipt_although_another_send_outlasts_its_time_budget() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let first = send_without_waiting(&user).await;
+    simulation.lock().ledger.time_ms = first.receipt_due_ms.unwrap();
+    simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+    assert!(timeout(Duration::from_secs(5), send_without_waiting(&user)).await.is_err());
+    let options = FetchOptions::default().with_time_budget(Duration::from_secs(5));
+    let finished_sends = user.sync(&options).await.unwrap().finished_sends;
+    assert_eq!(Vec::from_iter(finished_sends.iter().map(|it| it.get_id())), [first.id.unwrap()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_leaves_the_receipt_of_silent_servers_to_the_next_call() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
+    simulation.lock().ledger.time_ms = due_ms;
+    simulation.set_mixing_behavior(MixingBehavior::StallCollection);
+    let start = Instant::now();
+    assert!(user.sync(&FetchOptions::default()).await.unwrap().finished_sends.is_empty());
+    assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
+    assert_eq!(user.sync(&FetchOptions::default()).await.unwrap().finished_sends.len(), 1);
+}
+
+/// journal/bug-third-5.md
+#[tokio::test(start_paused = true)]
+async fn collection_returns_the_failure_of_a_repeated_upload() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let (user, draft, options) =
+        (User::new(&simulation), create_draft("note"), SendOptions::default());
+    simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+    let _ = user.send_with_options(&draft, &options, sleep(Duration::from_secs(5))).await.unwrap();
+    simulation.take_calls();
+    let cause = user.collect_receipts().await.unwrap();
+    assert!(simulation.take_calls().iter().any(Call::is_upload));
+    let status = user.get_profile().list_outbox().unwrap().remove(0).status;
+    assert!(matches!(status, SendStatus::Uploading(..)), "{status:?}");
+    assert!(cause.is_some(), "the failed upload was not returned");
+}
+
+/// Returns the calls of each sync until the outcome is final, with the size of the profile before it.
+async fn observe_syncs(
+    cover_counts: (usize, usize),
+    behavior: MixingBehavior,
+) -> (SendStatus, Vec<(u64, Vec<(Duration, usize)>)>) {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let (user, mut observations) = (User::new(&simulation), Vec::new());
+    simulation.lock().mixing.cover_counts = cover_counts;
+    simulation.set_mixing_behavior(behavior);
+    assert!(send_without_waiting(&user).await.is_accepted);
+    simulation.advance_time(DAY_MS);
+    simulation.lock().bytes_per_s = Some(32_000 / 8);
+    loop {
+        let status = user.get_profile().list_outbox().unwrap().remove(0).status;
+        if status.is_final() {
+            return (status, observations);
+        }
+        assert!(observations.len() < 20, "the download makes no progress");
+        let size = std::fs::metadata(user.directory.path().join("profile.db")).unwrap().len();
+        simulation.take_calls();
+        simulation.lock().clear_downlink();
+        let start = Instant::now();
+        user.reopen().sync(&FetchOptions::default()).await.unwrap();
+        assert!(start.elapsed() < Duration::from_secs(10), "{:?}", start.elapsed());
+        let get_position = |call: Call| match call.request {
+            Request::Read(ReadRequest::Range(it)) => Some((call.time - start, it.start as usize)),
+            _ => None,
+        };
+        observations
+            .push((size, simulation.take_calls().into_iter().filter_map(get_position).collect()));
+    }
+}
+
+/// The manifest has 164 kB, as on a quiet day, and the link 32 kbit/s.
+#[tokio::test(start_paused = true)]
+async fn syncs_on_a_slow_link_continue_one_download_wherever_it_lists_the_record() {
+    const COVER_COUNT: usize = 16_383;
+    let (status, expected) = observe_syncs((0, COVER_COUNT), MixingBehavior::Honest).await;
+    assert!(matches!(status, SendStatus::Saved(_)) && expected.len() > 4, "{expected:?}");
+    let (status, observed) = observe_syncs((COVER_COUNT, 0), MixingBehavior::Honest).await;
+    assert!(matches!(status, SendStatus::Saved(proof) if proof.is_transferable()));
+    assert_eq!(observed, expected);
+    let (status, observed) = observe_syncs((COVER_COUNT, 1), MixingBehavior::AbandonBatch).await;
+    assert_eq!((status, observed), (SendStatus::Refused, expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn syncs_ask_for_a_late_manifest_until_its_period_is_deleted() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let _ = send_without_waiting(&user).await;
+    simulation.set_mixing_behavior(MixingBehavior::StallBatches);
+    simulation.advance_time(DAY_MS);
+    for _ in 0..5 {
+        let report = user.sync(&FetchOptions::default()).await.unwrap();
+        assert!(report.completeness.next_collection_ms.is_some());
+    }
+    assert_eq!(take_collection_count(&simulation), 5);
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
+    simulation.advance_time(3 * PERIOD_MS);
+    assert_eq!(resolve_status(&user).await, SendStatus::Unresolvable);
+}
