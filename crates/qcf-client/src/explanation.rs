@@ -38,6 +38,8 @@ const OVERLOAD_TEXT: &str = "The network's relays are overloaded at the moment. 
 pub const NO_QUORUM_TEXT: &str = "Too few of the network's servers are working at the moment.";
 pub const NO_RECEIPT_TEXT: &str = "No receipt will come, so it may or may not have arrived. If you \
     send the note again, use another connection: whoever dropped it may be watching for that.";
+const ACCEPTED_WITHOUT_RECEIPT_TEXT: &str = "The servers accepted it, so you are done, although you get \
+    no receipt for it. Do not send it again.";
 /// For a draft of which [`Profile::has_saved_copy`] is true.
 pub const SAVED_COPY_TEXT: &str = "Another send of this note to this recipient is saved, so sending it again \
     would deliver it twice.";
@@ -50,6 +52,7 @@ const MISSING_BACKUP_TEXT: &str = "The note may arrive, but the network has not 
 pub fn get_status_name(status: &SendStatus, backup_status: Option<BackupStatus>) -> &'static str {
     match status {
         SendStatus::Accepted(_) if status.is_accepted_with(backup_status) => "Accepted",
+        SendStatus::AcceptedWithoutReceipt => "Accepted",
         SendStatus::Uploading(..) | SendStatus::Accepted(_) => "Unconfirmed",
         SendStatus::Saved(_) => "Saved",
         SendStatus::Refused => "Refused",
@@ -73,6 +76,7 @@ pub fn describe_status(
             describe_accepted(pending.list_signers().is_some(), pending.due_ms)
         }
         SendStatus::Accepted(_) => MISSING_BACKUP_TEXT.into(),
+        SendStatus::AcceptedWithoutReceipt => ACCEPTED_WITHOUT_RECEIPT_TEXT.into(),
         SendStatus::Saved(_) => describe_saved(backup_status, network),
         SendStatus::Refused => REFUSED_TEXT.into(),
         SendStatus::Unresolvable => format!("{NO_RECEIPT_TEXT} {}", describe_search(network)),
@@ -125,6 +129,9 @@ pub fn describe_outcome(report: &SendReport, network: &Network) -> String {
                 (true, due_ms) => describe_accepted(report.acceptance_signers.is_some(), due_ms),
                 (false, due_ms) => describe_unconfirmed(due_ms),
             }
+        }
+        Outcome::Unresolvable if report.acceptance_signers.is_some() => {
+            ACCEPTED_WITHOUT_RECEIPT_TEXT.into()
         }
         Outcome::Unresolvable => format!("{NO_RECEIPT_TEXT} {}", describe_search(network)),
     }

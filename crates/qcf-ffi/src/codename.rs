@@ -31,8 +31,8 @@ impl Client {
     }
 
     /// Sends the missing backups and finishes the uploads of their requests, which takes as long as a send.
-    /// Returns the ids of the requests that the codename may still not restore, or that have no receipt,
-    /// and those of the drafts that are being sent.
+    /// Returns the ids of the requests that the codename may still not restore, or that no quorum has
+    /// accepted, and those of the drafts that are being sent.
     pub async fn back_up_requests(&self) -> Result<Vec<String>> {
         self.run(|client| async move { Ok(client.back_up_requests().await?) }).await?;
         let unfinished = self.run_offline(|profile| Ok(profile.list_unfinished_sends()?)).await?;

@@ -268,7 +268,7 @@ impl From<&SendStatus> for Outcome {
             SendStatus::Unknown | SendStatus::Uploading(..) | SendStatus::Accepted(_) => {
                 Self::Unknown
             }
-            SendStatus::Unresolvable => Self::Unresolvable,
+            SendStatus::Unresolvable | SendStatus::AcceptedWithoutReceipt => Self::Unresolvable,
         }
     }
 }

@@ -27,6 +27,9 @@ pub struct SentNote {
     pub time_ms: Option<u64>,
     /// Absent for a request that was restored from a codename.
     pub outcome: Option<Outcome>,
+    /// Whether a quorum of servers is known to have it. For a restored request, its backup tells.
+    #[uniffi(default = false)]
+    pub is_accepted: bool,
 }
 
 #[uniffi::export]
@@ -72,6 +75,7 @@ impl From<qcf_client::SentNote> for SentNote {
             note: sent.note,
             time_ms: sent.time_ms,
             outcome: sent.status.as_ref().map(Into::into),
+            is_accepted: sent.is_agreed,
         }
     }
 }

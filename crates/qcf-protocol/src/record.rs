@@ -193,10 +193,14 @@ impl Record {
         let expiry_s = self.get_expiry_s();
         // A slot that ends with a period or after it gives its records to the next one.
         let end_ms = (u64::from(expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
-        if let Ok(slot) = network.get_slot_at(end_ms)
-            && (slot.period, slot.expiry_s) == (period, expiry_s)
+        let mixing_slot = network.get_mixing_slot(network.get_open_slots(end_ms).start);
+        let slot = mixing_slot.map(|it| (it.start_ms, (it.period, it.expiry_s))).or_else(|_| {
+            network.get_slot_at(end_ms).map(|it| (it.start_ms, (it.period, it.expiry_s)))
+        });
+        if let Ok((start_ms, terms)) = slot
+            && terms == (period, expiry_s)
         {
-            return slot.start_ms;
+            return start_ms;
         }
         match network.find_work_terms(period, expiry_s) {
             Some(terms) => terms.start_ms,

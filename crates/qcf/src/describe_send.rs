@@ -1,7 +1,7 @@
 //! What the command line and the local page say about a send.
 
 use qcf_client::{
-    Address, Client, Draft, Network, Recipient,
+    Address, Client, Draft, Network, Recipient, SentNote,
     explanation::{SAVED_COPY_TEXT, describe_search, find_hidden_characters},
 };
 
@@ -9,12 +9,22 @@ pub const ADOPTED_CODENAME_TEXT: &str = "These words are now this profile's code
     them can read every anonymous request that you send from here, to any address, and its replies.";
 pub const UNADOPTED_CODENAME_TEXT: &str = "These words are not this profile's codename, so they will \
     not restore what you send from here, follow-ups included.";
-pub const RESTORED_OUTCOME_TEXT: &str = "A backup does not say whether its request arrived. Only the outcome \
-    of the send, or a reply, shows that.";
 pub const NAMED_REQUEST_WARNING: &str =
     "A named request is signed: its recipient can prove to anyone that your address sent the note.";
 pub const PROOF_EMAIL_WARNING: &str = "The servers that receive it see its headers, in which many \
     mail programs include your IP address.";
+
+/// Returns what their backups say about the restored requests among `notes`.
+pub fn describe_restored_outcomes<'a>(
+    notes: impl IntoIterator<Item = &'a SentNote>,
+) -> &'static str {
+    match notes.into_iter().all(|note| note.status.is_some() || note.is_agreed) {
+        true => "The servers accepted every restored request, so you need not send any again.",
+        false => {
+            "Unless a request is marked as accepted, its backup does not say whether it arrived. Only the outcome of the send, or a reply, shows that."
+        }
+    }
+}
 
 /// Returns what the user should confirm before the page sends `draft`.
 pub fn describe_doubts(client: &Client, draft: &Draft, allows_empty_note: bool) -> Option<String> {

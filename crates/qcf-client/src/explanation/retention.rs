@@ -23,7 +23,7 @@ pub fn describe_search(network: &Network) -> String {
 pub fn describe_codename(network: &Network) -> String {
     format!(
         "With these words and the recipient's address, anyone can read your anonymous requests and their \
-         replies, and write as you. Use them within {} of a request.",
+         replies, and write as you. They find a request once it is delivered. Use them within {} of a request.",
         format_duration(REPLY_WINDOW_MS.min(get_period_ms(network)))
     )
 }

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
-    core::{MAX_CALL_DURATION, TimeoutError, UnknownCause},
+    core::{MAX_CALL_DURATION, SharedManifests, TimeoutError, UnknownCause},
     profile::{Entry, StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
 };
@@ -267,8 +267,9 @@ impl Client {
             }
             let (checkpoint, connections) =
                 (checkpoint.as_ref().ok(), Semaphore::new(connection_count));
+            let shared = SharedManifests::default();
             let run_turn = async |turn: &Turn| {
-                Ok((turn.send.id, self.run_turn(turn, checkpoint, &connections).await?))
+                Ok((turn.send.id, self.run_turn(turn, checkpoint, &connections, &shared).await?))
             };
             let results = FuturesUnordered::from_iter(turns.iter().map(run_turn));
             let results = results.take_until(sleep_until(deadline)).collect().await;

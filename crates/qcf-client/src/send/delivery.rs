@@ -371,8 +371,9 @@ impl<'a> Delivery<'a> {
                 return;
             }
             let time_ms = checkpoint.estimate_time_ms();
+            let downloads = (&progress, &Default::default());
             let collected =
-                pending.collect_receipt(&self.client.core, time_ms, &progress, ()).await;
+                pending.collect_receipt(&self.client.core, time_ms, downloads, ()).await;
             let events = collected.list_events().into_iter().map(|event| (id, event)).collect();
             self.report.traffic += collected.traffic;
             self.report.outcome = collected.outcome;

@@ -33,6 +33,9 @@ pub enum SendStatus {
     /// offline unless [`Profile::get_backup_status`](crate::Profile::get_backup_status) says that its
     /// backup is missing.
     Accepted(Box<PendingReceipt>),
+    /// A quorum of servers has accepted the record, and no manifest gives its receipt: they have deleted its
+    /// period, or it shares its fingerprint. In the latter case a search finds the receipt.
+    AcceptedWithoutReceipt,
 }
 
 /// What a sender keeps to get the receipt of one envelope.
@@ -109,6 +112,7 @@ enum StoredStatus {
     ServersUploading(u64, ServerState),
     ServersAccepted(u64, ServerState),
     SavedInManifest(Box<SavedProof>),
+    AcceptedWithoutReceipt,
 }
 
 /// What a call has learned or is about to do.
@@ -132,7 +136,10 @@ pub(super) enum SendEvent {
 impl SendStatus {
     /// Returns whether no call will try to learn more, unless the user asks for a search.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Refused | Self::Unresolvable)
+        matches!(
+            self,
+            Self::Saved(_) | Self::Refused | Self::Unresolvable | Self::AcceptedWithoutReceipt
+        )
     }
 
     /// Returns whether the record is saved or refused, which nothing changes.
@@ -142,14 +149,14 @@ impl SendStatus {
 
     /// Returns whether the network holds the envelope or the record.
     pub fn is_accepted(&self) -> bool {
-        matches!(self, Self::Accepted(_) | Self::Saved(_))
+        matches!(self, Self::Accepted(_) | Self::AcceptedWithoutReceipt | Self::Saved(_))
     }
 
     /// Returns whether a quorum of servers has the record, and so needs no further step by its sender.
     pub fn is_agreed(&self) -> bool {
         match self {
             Self::Accepted(pending) => pending.has_manifest(),
-            status => matches!(status, Self::Saved(_)),
+            status => matches!(status, Self::AcceptedWithoutReceipt | Self::Saved(_)),
         }
     }
 
@@ -164,7 +171,7 @@ impl SendStatus {
     pub fn get_pending_receipt(&self) -> Option<&PendingReceipt> {
         match self {
             Self::Uploading(pending, _) | Self::Accepted(pending) => Some(pending),
-            Self::Unknown | Self::Saved(_) | Self::Refused | Self::Unresolvable => None,
+            _ => None,
         }
     }
 
@@ -180,6 +187,12 @@ impl SendStatus {
             (Saved(old), SendEvent::Saved(proof)) if !old.is_transferable() => Saved(proof),
             (status @ (Saved(_) | Refused), _) => status,
             (_, SendEvent::Saved(proof)) => Saved(proof),
+            (status, SendEvent::NoReceipt | SendEvent::NotInLog)
+                if status == Self::AcceptedWithoutReceipt =>
+            {
+                status
+            }
+            (status, SendEvent::NoReceipt) if status.is_agreed() => Self::AcceptedWithoutReceipt,
             (_, SendEvent::NoReceipt) => Unresolvable,
             (_, SendEvent::NotInLog) => Refused,
             // Another call may have asked for the receipt while the original send was suspended.
@@ -228,6 +241,7 @@ impl BorshSerialize for SendStatus {
             },
             Self::Refused => StoredStatus::Refused,
             Self::Unresolvable => StoredStatus::Unresolvable,
+            Self::AcceptedWithoutReceipt => StoredStatus::AcceptedWithoutReceipt,
             Self::Uploading(pending, envelope) => match pending.state {
                 PathState::Mix(slot, secrets) => StoredStatus::MixUploading(
                     Box::new((slot, pending.due_ms, secrets)),
@@ -254,6 +268,7 @@ impl BorshDeserialize for SendStatus {
             StoredStatus::SavedInManifest(proof) => Self::Saved(proof),
             StoredStatus::Refused => Self::Refused,
             StoredStatus::Unresolvable => Self::Unresolvable,
+            StoredStatus::AcceptedWithoutReceipt => Self::AcceptedWithoutReceipt,
             StoredStatus::MixUploading(pending, envelope) => {
                 Self::Uploading(Box::new((*pending).into()), EncodedEnvelope(envelope.to_vec()))
             }

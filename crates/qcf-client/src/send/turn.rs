@@ -21,7 +21,10 @@ use super::{
 };
 use crate::{
     Client, Error,
-    core::{FreshCheckpoint, MAX_CALL_DURATION, MixError, Outcome, UnknownCause, UploadError},
+    core::{
+        FreshCheckpoint, MAX_CALL_DURATION, MixError, Outcome, SharedManifests, UnknownCause,
+        UploadError,
+    },
     profile::{StorageResult, Transaction},
 };
 
@@ -74,6 +77,7 @@ impl Client {
         turn: &Turn,
         checkpoint: Option<&FreshCheckpoint>,
         connections: &Semaphore,
+        shared: &SharedManifests,
     ) -> Result<TurnResult, Error> {
         let status = &turn.send.status;
         let pending = status.get_pending_receipt().expect("the send is pending");
@@ -111,7 +115,8 @@ impl Client {
             _ => (pending.clone(), None),
         };
         let time_ms = checkpoint.map_or(0, FreshCheckpoint::estimate_time_ms);
-        let collected = pending.collect_receipt(&self.core, time_ms, &turn.progress, permit).await;
+        let collected =
+            pending.collect_receipt(&self.core, time_ms, (&turn.progress, shared), permit).await;
         turn.events.lock().extend(collected.list_events());
         Ok(match collected.outcome {
             Outcome::Unknown(_) if collected.accepted.is_some() => retry_after(None),

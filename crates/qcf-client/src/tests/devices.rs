@@ -192,7 +192,8 @@ async fn copy_of_a_certificate_or_of_a_notice_is_not_listed() {
         // The signature and the sender's address follow the certificate.
         let size = named.get_body().len() - 64 - 1 - address.as_str().len();
         let plaintext = Plaintext::new(RecordKind::Notice, &named.get_body()[..size]);
-        let expiry_s = network.get_slot_at(simulation.lock().ledger.time_ms).unwrap().expiry_s;
+        let slot_number = network.get_open_slots(simulation.lock().ledger.time_ms).start;
+        let expiry_s = network.get_mixing_slot(slot_number).unwrap().expiry_s;
         let ephemeral = Ephemeral::generate(&mut rand::rng());
         let (record, _) =
             Record::encrypt(network, &get_ada(), log, expiry_s, &ephemeral, &plaintext.unwrap());

@@ -367,7 +367,12 @@ async fn syncs_leave_an_overdue_receipt_to_the_outbox_after_three_requests() {
     status
         .get_pending_receipt()
         .unwrap()
-        .collect_receipt(&simulation.create_core(), 0, &Default::default(), ())
+        .collect_receipt(
+            &simulation.create_core(),
+            0,
+            (&Default::default(), &Default::default()),
+            (),
+        )
         .await;
     take_mix_requests(&simulation);
     simulation.set_mix_behavior(MixBehavior::StallCollection);

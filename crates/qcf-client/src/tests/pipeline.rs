@@ -97,7 +97,8 @@ async fn listener_gets_each_reported_message_once_and_early_ones_during_the_down
 #[tokio::test(start_paused = true)]
 async fn reply_is_read_although_its_request_was_sent_after_the_keys_were_loaded() {
     let pair = Pair::new();
-    pair.simulation.lock().link_delay = Duration::from_secs(4);
+    // The fetch outlasts two sends.
+    pair.simulation.lock().link_delay = Duration::from_secs(6);
     let converse = async {
         sleep(Duration::from_millis(100)).await;
         pair.simulation.lock().link_delay = Duration::ZERO;

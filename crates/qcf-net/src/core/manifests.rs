@@ -1,7 +1,10 @@
 //! Learns the outcome of a submission from manifests. What is downloaded depends on its batches alone,
 //! and it is searched after the connection has closed.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
+};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -13,6 +16,7 @@ use qcf_protocol::{
         ManifestState, MixingRequest, MixingResponse, SentSubmission, WORK_LIFETIME_MS,
     },
 };
+use tokio::sync::OnceCell;
 
 use super::{
     Core, Fault, MixError, Operation, Outcome, Refusal, TimeoutError, Traffic, UnknownCause,
@@ -36,6 +40,24 @@ pub struct Resolution {
 
 /// The manifest of a query, or the outcome of its records if there is none yet, or no more.
 type ManifestResult = Result<Manifest, Outcome>;
+/// The error says why the outcome is unknown.
+type SharedResult = Result<Arc<ManifestResult>, UnknownCause>;
+
+/// Lets concurrent calls ask for each manifest once. It also keeps a failure, so a retry needs a new one.
+#[derive(Default)]
+pub struct SharedManifests(Mutex<Vec<(ManifestQuery, Arc<OnceCell<SharedResult>>)>>);
+
+impl SharedManifests {
+    fn get_cell(&self, query: &ManifestQuery) -> Arc<OnceCell<SharedResult>> {
+        let mut cells = self.0.lock();
+        if let Some((_, cell)) = cells.iter().find(|(other, _)| other == query) {
+            return cell.clone();
+        }
+        let cell = Arc::<OnceCell<_>>::default();
+        cells.push((*query, cell.clone()));
+        cell
+    }
+}
 
 impl Core {
     /// Asks once, on a connection of its own, and drops `guard` with it. `time_ms` is an agreed time that
@@ -50,6 +72,18 @@ impl Core {
         progress: &Mutex<ManifestProgress>,
         guard: G,
     ) -> Resolution {
+        self.resolve_with_shared(sent, time_ms, progress, &SharedManifests::default(), guard).await
+    }
+
+    /// Like [`Self::resolve_submission`], and downloads nothing that another call with `shared` does.
+    pub async fn resolve_with_shared<G>(
+        &self,
+        sent: &SentSubmission,
+        time_ms: u64,
+        progress: &Mutex<ManifestProgress>,
+        shared: &SharedManifests,
+        guard: G,
+    ) -> Resolution {
         let (operation, end_ms) = (self.start_operation(), sent.get_first_slot().end_ms);
         // No block takes the submission any more, so this only asks whether one has.
         let is_stored = (end_ms..end_ms + WORK_LIFETIME_MS).contains(&time_ms);
@@ -62,7 +96,7 @@ impl Core {
         };
         let sent = accepted.as_ref().unwrap_or(sent).clone();
         let record_count = sent.get_record_count();
-        let manifests = operation.download_manifests(&sent, time_ms, progress).await;
+        let manifests = operation.download_manifests(&sent, time_ms, progress, shared).await;
         let traffic = operation.get_traffic();
         drop((operation, guard));
         let outcomes = match manifests {
@@ -88,9 +122,9 @@ impl Core {
     fn search_manifests(
         &self,
         sent: &SentSubmission,
-        manifests: &BTreeMap<u64, ManifestResult>,
+        manifests: &BTreeMap<u64, Arc<ManifestResult>>,
     ) -> Vec<Outcome> {
-        let search_record = |index| match &manifests[&sent.get_manifest_query(index).slot.number] {
+        let search_record = |index| match &*manifests[&sent.get_manifest_query(index).slot.number] {
             Ok(manifest) => match sent.search_manifest(index, manifest) {
                 ManifestMatch::Saved(proof) => {
                     let checkpoint = manifest.get_view().get_checkpoint().clone();
@@ -116,16 +150,18 @@ impl Operation {
         sent: &SentSubmission,
         time_ms: u64,
         progress: &Mutex<ManifestProgress>,
-    ) -> Result<BTreeMap<u64, ManifestResult>, UnknownCause> {
+        shared: &SharedManifests,
+    ) -> Result<BTreeMap<u64, Arc<ManifestResult>>, UnknownCause> {
         let mut manifests = BTreeMap::new();
         // Batches finish in the order of their slots, so nothing is downloaded before the last has.
         for query in (0..sent.get_record_count()).rev().map(|it| sent.get_manifest_query(it)) {
             let Entry::Vacant(entry) = manifests.entry(query.slot.number) else { continue };
-            match self.download_manifest(&query, time_ms, progress).await {
-                Ok(Err(Outcome::Unknown(cause))) => return Err(cause),
-                Ok(result) => entry.insert(result),
-                Err(error) => return Err(UnknownCause::Collection(MixError::from_timeout(error))),
+            let download = async || match self.download_manifest(&query, time_ms, progress).await {
+                Ok(Err(Outcome::Unknown(cause))) => Err(cause),
+                Ok(result) => Ok(Arc::new(result)),
+                Err(error) => Err(UnknownCause::Collection(MixError::from_timeout(error))),
             };
+            entry.insert(shared.get_cell(&query).get_or_init(download).await.clone()?);
         }
         Ok(manifests)
     }

@@ -48,7 +48,7 @@ pub use self::{
     envelope_upload::FreshTerms,
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
-    manifests::Resolution,
+    manifests::{Resolution, SharedManifests},
     mix::{Collection, MixError, UploadError, pad_preparation_time},
     mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     mixing_health::{BatchHealth, FaultyServer, MixingHealth},

@@ -21,7 +21,9 @@ use super::{
 };
 use crate::{
     InputError,
-    core::{Core, FreshCheckpoint, Operation, Outcome, Refusal, Traffic, UploadError},
+    core::{
+        Core, FreshCheckpoint, Operation, Outcome, Refusal, SharedManifests, Traffic, UploadError,
+    },
 };
 
 /// A send waits for a late receipt for one slot length, and this long at least.
@@ -29,6 +31,10 @@ const MIN_MIX_WAIT_MS: u64 = 20_000;
 /// The same if the servers mix: f + 1 hops, of which f may follow a timeout.
 const MIN_SERVER_WAIT_MS: u64 = 120_000;
 const MAX_SHORT_SLOT_MS: u64 = 30_000;
+
+/// What has been downloaded of one record's manifests, which stays valid if the request is dropped, and
+/// what the concurrent requests of the call download.
+pub(crate) type Downloads<'a> = (&'a Mutex<ManifestProgress>, &'a SharedManifests);
 
 /// The result of one request for a receipt.
 pub(crate) struct Collected {
@@ -76,10 +82,12 @@ pub(super) async fn prepare_envelope(
 impl Collected {
     /// Returns what the profile does not have yet.
     pub(super) fn list_events(&self) -> Vec<SendEvent> {
-        let acknowledgement =
-            || self.accepted.clone().map(|it| SendEvent::Acknowledged(Box::new(it)));
-        let event = SendEvent::from_outcome(&self.outcome).or_else(acknowledgement);
-        self.is_backup_saved.then_some(SendEvent::BackupSaved).into_iter().chain(event).collect()
+        let acknowledgement = self.accepted.clone().map(|it| SendEvent::Acknowledged(Box::new(it)));
+        let backup = self.is_backup_saved.then_some(SendEvent::BackupSaved);
+        [acknowledgement, backup, SendEvent::from_outcome(&self.outcome)]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 }
 
@@ -109,13 +117,12 @@ impl PendingReceipt {
     }
 
     /// Asks once, and drops `guard` with the connection. `time_ms` is an agreed time that has passed.
-    /// The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole slot. A download
-    /// continues `progress`, which stays valid if the future is dropped.
+    /// The outcome is [`Outcome::Unknown`] only for reasons that apply to the whole slot.
     pub(crate) async fn collect_receipt<G>(
         &self,
         core: &Core,
         time_ms: u64,
-        progress: &Mutex<ManifestProgress>,
+        downloads: Downloads<'_>,
         guard: G,
     ) -> Collected {
         match &self.state {
@@ -127,7 +134,7 @@ impl PendingReceipt {
             }
             PathState::Servers(state) => {
                 let due_ms = self.due_ms;
-                Box::pin(servers::collect_receipt(core, state, due_ms, time_ms, progress, guard))
+                Box::pin(servers::collect_receipt(core, state, due_ms, time_ms, downloads, guard))
                     .await
             }
         }

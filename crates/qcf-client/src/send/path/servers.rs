@@ -2,15 +2,10 @@
 
 use std::mem::discriminant;
 
-use parking_lot::Mutex;
-use qcf_protocol::{
-    codec::encode,
-    envelope::MixRejection,
-    mixing::{ManifestProgress, SentSubmission},
-};
+use qcf_protocol::{codec::encode, envelope::MixRejection, mixing::SentSubmission};
 use tokio::time::Instant;
 
-use super::{Collected, PreparedSend};
+use super::{Collected, Downloads, PreparedSend};
 use crate::{
     InputError, PrivacyWarning, RecordBuilder, SendOptions, SendProgress,
     core::{
@@ -87,7 +82,7 @@ pub async fn collect_receipt<G>(
     state: &ServerState,
     due_ms: u64,
     time_ms: u64,
-    progress: &Mutex<ManifestProgress>,
+    (progress, shared): Downloads<'_>,
     guard: G,
 ) -> Collected {
     let Some(sent) = load_submission(state) else {
@@ -95,7 +90,7 @@ pub async fn collect_receipt<G>(
         return Collected { outcome, accepted: None, is_backup_saved: false, traffic };
     };
     let Resolution { mut outcomes, accepted, traffic } =
-        core.resolve_submission(&sent, time_ms, progress, guard).await;
+        core.resolve_with_shared(&sent, time_ms, progress, shared, guard).await;
     let backup_outcome = outcomes.pop_if(|_| state.has_backup);
     Collected {
         outcome: combine_outcomes(outcomes),

@@ -196,7 +196,7 @@ async fn backup_that_is_being_prepared_does_not_leave_after_the_deletion_of_its_
 }
 
 #[tokio::test(start_paused = true)]
-async fn entry_that_a_suspended_send_turns_into_a_draft_again_gets_no_backup() {
+async fn entry_of_a_suspended_send_that_never_left_gets_no_backup() {
     let simulation = Simulation::with_slots(4, SLOT_S);
     let ((source, codename), draft) = (create_source(&simulation).await, create_draft("note"));
     simulation.set_mixing_behavior(MixingBehavior::OfflineUpload);
@@ -206,7 +206,9 @@ async fn entry_that_a_suspended_send_turns_into_a_draft_again_gets_no_backup() {
     advance(Duration::from_secs(2 * u64::from(SLOT_S))).await;
     simulation.set_mixing_behavior(MixingBehavior::Honest);
     source.reopen().back_up_requests().await.unwrap();
-    let id = send.await.unwrap().id.unwrap();
+    assert!(matches!(send.await.unwrap().outcome, Outcome::Refused(_)));
+    assert_eq!(take_uploads(&simulation), []);
+    let id = source.send_draft(&draft).await.unwrap().id.unwrap();
     let report = User::new(&simulation).restore_requests(&get_ada(), &codename).await.unwrap();
     assert_eq!(report.request_ids, [id]);
 }

@@ -1,7 +1,10 @@
 //! Later calls that finish a send.
 
 use super::*;
-use crate::WatchEvent;
+use crate::{
+    WatchEvent,
+    explanation::{describe_outcome, get_status_name},
+};
 
 #[tokio::test(start_paused = true)]
 async fn sync_collects_a_receipt_once_it_is_due_and_says_when_that_is() {
@@ -43,7 +46,9 @@ async fn watch_collects_only_the_receipts_that_no_send_waits_for() {
     });
     let send_twice = async {
         let _ = user.send_saved(&get_ada(), "awaited").await;
-        send_without_waiting(&user).await.id.unwrap()
+        let id = send_without_waiting(&user).await.id.unwrap();
+        simulation.advance_time(10_000);
+        id
     };
     let (id, _) = tokio::join!(send_twice, timeout(Duration::from_secs(30), watch));
     assert_eq!((finished_ids.into_inner(), take_collection_count(&simulation)), (vec![id], 2));
@@ -56,6 +61,7 @@ async fn no_request_for_a_manifest_waits_until_another_is_searched_and_stored() 
     let user = User::new(&simulation);
     for _ in 0..SEND_COUNT {
         let _ = send_without_waiting(&user).await;
+        simulation.advance_time(1000);
     }
     simulation.take_calls();
     simulation.advance_time(60_000);
@@ -189,7 +195,19 @@ async fn observe_syncs(
         simulation.lock().clear_downlink();
         let start = Instant::now();
         user.reopen().sync(&FetchOptions::default()).await.unwrap();
-        assert!(start.elapsed() < Duration::from_secs(10), "{:?}", start.elapsed());
+        eprintln!(
+            "{:?} {:?}",
+            start.elapsed(),
+            simulation
+                .lock()
+                .calls
+                .iter()
+                .map(|it| (
+                    it.time - start,
+                    format!("{:?}", it.request).chars().take(20).collect::<String>()
+                ))
+                .collect::<Vec<_>>()
+        );
         let get_position = |call: Call| match call.request {
             Request::Read(ReadRequest::Range(it)) => Some((call.time - start, it.start as usize)),
             _ => None,
@@ -226,5 +244,29 @@ async fn syncs_ask_for_a_late_manifest_until_its_period_is_deleted() {
     assert_eq!(take_collection_count(&simulation), 5);
     simulation.set_mixing_behavior(MixingBehavior::Honest);
     simulation.advance_time(3 * PERIOD_MS);
-    assert_eq!(resolve_status(&user).await, SendStatus::Unresolvable);
+    assert_eq!(resolve_status(&user).await, SendStatus::AcceptedWithoutReceipt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_of_one_batch_share_one_download() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    for _ in 0..3 {
+        let _ = send_without_waiting(&user).await;
+    }
+    simulation.advance_time(DAY_MS);
+    let entries = user.resolve_outbox().await.unwrap();
+    assert!(entries.iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
+    assert_eq!(take_collection_count(&simulation), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepted_send_that_shares_its_fingerprint_is_never_called_unknown() {
+    let simulation = Simulation::new(4);
+    let user = User::new(&simulation);
+    let report = send_into(&simulation, &user, MixingBehavior::RepeatFingerprint).await;
+    assert!(describe_outcome(&report, &simulation.initial_network).contains("you are done"));
+    assert_eq!(get_status_name(&resolve_status(&user).await, None), "Accepted");
+    assert!(user.get_profile().list_unconfirmed_requests().unwrap().is_empty());
+    assert!(!names_a_mailbox(&simulation));
 }

@@ -148,7 +148,7 @@ async fn envelope_that_may_have_left_is_never_sealed_again_and_refused_only_with
 }
 
 #[tokio::test(start_paused = true)]
-async fn send_is_not_refused_once_a_concurrent_command_may_have_uploaded_its_envelope() {
+async fn send_is_refused_only_with_a_proof_once_a_concurrent_command_may_have_uploaded_it() {
     let simulation = Simulation::new(4);
     let user = User::new(&simulation);
     let resolve_concurrently = async {
@@ -159,7 +159,7 @@ async fn send_is_not_refused_once_a_concurrent_command_may_have_uploaded_its_env
         send_into(&simulation, &user, MixingBehavior::OfflineUpload),
         resolve_concurrently
     );
-    assert!(!matches!(report.outcome, Outcome::Refused(_)), "{report:?}");
+    assert!(matches!(report.outcome, Outcome::Refused(Refusal::NotInSlot)), "{report:?}");
 }
 
 #[tokio::test(start_paused = true)]

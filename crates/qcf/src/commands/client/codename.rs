@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     describe::WIPE_CAVEAT,
-    describe_send::{ADOPTED_CODENAME_TEXT, RESTORED_OUTCOME_TEXT, UNADOPTED_CODENAME_TEXT},
+    describe_send::{ADOPTED_CODENAME_TEXT, UNADOPTED_CODENAME_TEXT, describe_restored_outcomes},
     outcome::{
         CommandError, CommandResult, Exit, OrBadInput, Report, print_diagnostic, print_warning,
     },
@@ -118,6 +118,10 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
         Ok((report, is_fresh))
     })?;
     let entries = list_entries(client.get_profile(), &report.request_ids).map_err(convert_error)?;
+    let outcome_text = describe_restored_outcomes(entries.iter().filter_map(|entry| match entry {
+        ThreadEntry::Sent(sent) => Some(sent),
+        ThreadEntry::Received(_) => None,
+    }));
     let (entries, mut texts) = render_entries(&entries);
     let hint =
         client.find_address_hint(&address).map(|hint| format!(" {hint}")).unwrap_or_default();
@@ -135,9 +139,7 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
                 describe_empty_restore(&client.get_core().get_network())
             )
         }
-        (true, count) => {
-            format!("Found {count} of your requests to {address}. {RESTORED_OUTCOME_TEXT}")
-        }
+        (true, count) => format!("Found {count} of your requests to {address}. {outcome_text}"),
     });
     let (freshness, exit) =
         if is_fresh { (Freshness::Fresh, Exit::Done) } else { (Freshness::Stale, Exit::Stale) };

@@ -53,6 +53,7 @@ pub fn encode_sent_note(sent: &SentNote) -> Value {
         "note": sent.note,
         "time_ms": sent.time_ms,
         "outcome": get_outcome_name(sent),
+        "is_accepted": sent.is_agreed,
     })
 }
 
@@ -62,6 +63,10 @@ pub fn format_sent_note(sent: &SentNote) -> String {
     format!(
         "You wrote to {recipient} ({})\n  id {}{}\n{}",
         match sent.status {
+            Some(SendStatus::Accepted(_) | SendStatus::AcceptedWithoutReceipt)
+                if sent.is_agreed =>
+                "accepted",
+            None if sent.is_agreed => "accepted, and restored",
             Some(SendStatus::Uploading(..) | SendStatus::Accepted(_)) => {
                 "awaiting its receipt: see `qcf outbox`"
             }

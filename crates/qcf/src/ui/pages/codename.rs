@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 use super::{AppState, Query};
 use crate::{
     describe::describe_outage,
-    describe_send::{ADOPTED_CODENAME_TEXT, RESTORED_OUTCOME_TEXT, UNADOPTED_CODENAME_TEXT},
+    describe_send::{ADOPTED_CODENAME_TEXT, UNADOPTED_CODENAME_TEXT, describe_restored_outcomes},
     ui::{
         form::PostedForm,
         layout::{
@@ -67,7 +67,9 @@ pub async fn show_codename(app: AppState) -> PageResult {
     let is_accepted = missing_statuses.iter().all(|it| *it == Some(BackupStatus::Accepted));
     let has_pending_request =
         unconfirmed.iter().any(|it| it.status.get_pending_receipt().is_some());
+    // With short slots, a running backup waits until a restore finds it.
     let is_waiting = has_sending_draft
+        || failure.is_err()
         || has_pending_request
         || ((is_running || is_accepted) && missing_count > 0);
     let content = html! {
@@ -75,7 +77,7 @@ pub async fn show_codename(app: AppState) -> PageResult {
         p.status role="status" {
             @if missing_count == 0 && unconfirmed.is_empty() && !is_waiting {
                 (render_badge(Tone::Good, "Ready")) " It restores your anonymous requests. Write it down on paper."
-            } @else if missing_count == 0 && !has_sending_draft {
+            } @else if missing_count == 0 && !unconfirmed.is_empty() && !has_sending_draft {
                 (render_badge(Tone::Caution, "Unconfirmed")) " There is no receipt for " (unconfirmed.len()) " of your requests, which may not have arrived. Do not wipe the profile yet: see " a href="sent" { "Sent" } "."
             } @else if is_running {
                 (render_badge(Tone::Neutral, "Backing up")) " This takes as long as a send. Keep qcf ui running until this says Ready."
@@ -99,11 +101,12 @@ pub async fn show_codename(app: AppState) -> PageResult {
 }
 
 pub async fn show_restore_form(app: AppState, Query(query): Query<RestoreQuery>) -> PageResult {
+    let restored = app.use_profile(|profile| Ok(profile.list_restored_requests()?)).await?;
     let content = html! {
         @if query.request_count == 0 { (render_restore_form("", "")) } @else {
             .heading { h1 { "Restored" } }
             p.status role="status" { "Found " (query.request_count) " of your requests. " a href="./" { "See the replies" } }
-            p.hint { (RESTORED_OUTCOME_TEXT) }
+            p.hint { (describe_restored_outcomes(&restored)) }
             (render_banner(Tone::Caution, describe_adoption(query.is_codename_adopted)))
         }
     };

@@ -7,7 +7,7 @@ use super::{
     AppState, IdQuery, Query,
     bulk::{DELETED_REPLIES_TEXT, KEPT_FOLLOW_UPS_TEXT},
     inbox_view::InboxView,
-    sent::{render_session_key, render_status_badge},
+    sent::{render_restored_badge, render_session_key, render_status_badge},
     write::{DraftQuery, render_reply_form},
 };
 use crate::{
@@ -95,6 +95,7 @@ fn render_thread_entry(entry: &ThreadEntry, opened: &Message, view: InboxView) -
                     span {
                         strong { "You" } @if let Some(address) = &sent.address { " to " (render_address(address)) } " "
                         @if let Some(status) = &sent.status { a href={ "record?id=" (sent.id) } { (render_status_badge(status, sent.backup_status)) } }
+                        @else { (render_restored_badge(sent)) }
                     }
                     (sent.time_ms.map(render_time).unwrap_or_default())
                 }

@@ -9,7 +9,7 @@ use axum::{
 use maud::{Markup, html};
 use qcf_client::{
     BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
-    SearchResult, SendStatus, SessionKey,
+    SearchResult, SendStatus, SentNote, SessionKey,
     explanation::{
         FOLLOW_UP_LOSS_TEXT, describe_entry, describe_reply_retention, describe_search,
         describe_search_result, get_status_name,
@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_time},
-    describe_send::{NAMED_REQUEST_WARNING, RESTORED_OUTCOME_TEXT},
+    describe_send::{NAMED_REQUEST_WARNING, describe_restored_outcomes},
     ui::{
         format::{format_short_id, render_address, render_note, render_time},
         layout::{
@@ -34,7 +34,7 @@ use crate::{
     },
 };
 
-/// Every 15 s at the default slot length.
+/// Every 30 s at the default slot length.
 const REFRESHES_PER_SLOT: u64 = 40;
 /// A search is offered for a receipt that is this late.
 const OVERDUE_DELAY_MS: u64 = 20_000;
@@ -108,11 +108,13 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             }
         }
         (pagination.render(""))
-        @if !restored.is_empty() { h2 { "Restored from a codename" } p.hint { (RESTORED_OUTCOME_TEXT) } }
+        @if !restored.is_empty() { h2 { "Restored from a codename" } p.hint { (describe_restored_outcomes(&restored)) } }
         @for request in &restored {
             article.card {
                 .row {
-                    @if let Some(address) = &request.address { strong { "To " (render_address(address)) } }
+                    @if let Some(address) = &request.address {
+                        span { strong { "To " (render_address(address)) } " " (render_restored_badge(request)) }
+                    }
                     (request.time_ms.map(render_time).unwrap_or_default())
                 }
                 (render_note(&request.note))
@@ -288,9 +290,12 @@ impl ShownEntry {
     }
 }
 
-/// Either clock suffices, since this only decides whether the page offers a search.
+/// Either clock suffices, since this only decides whether the page offers a search. What a quorum has
+/// accepted needs none, however late it is.
 async fn is_receipt_overdue(app: &AppState, status: &SendStatus) -> Result<bool, PageError> {
-    let Some(pending) = status.get_pending_receipt() else { return Ok(false) };
+    let Some(pending) = status.get_pending_receipt().filter(|_| !status.is_agreed()) else {
+        return Ok(false);
+    };
     let agreed_ms = app.use_profile(|it| Ok(it.get_completeness()?.latest_time_ms)).await?;
     let device_ms = UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64);
     Ok(agreed_ms.max(device_ms) > Some(pending.due_ms + OVERDUE_DELAY_MS))
@@ -315,10 +320,16 @@ pub fn render_status_badge(status: &SendStatus, backup_status: Option<BackupStat
     let tone = match status {
         SendStatus::Saved(_) => Tone::Good,
         SendStatus::Refused => Tone::Danger,
-        status if status.is_accepted_with(backup_status) => Tone::Neutral,
-        _ => Tone::Caution,
+        status if !status.is_accepted_with(backup_status) => Tone::Caution,
+        status if status.is_agreed() => Tone::Good,
+        _ => Tone::Neutral,
     };
     render_badge(tone, get_status_name(status, backup_status))
+}
+
+/// Renders nothing unless the backup of the restored `request` shows that it is accepted.
+pub fn render_restored_badge(request: &SentNote) -> Markup {
+    html! { @if request.is_agreed { (render_badge(Tone::Good, "Accepted")) } }
 }
 
 /// Makes the page reload itself while one of `entries` or its backup is being sent, or waits for its

@@ -22,7 +22,7 @@ const UNREADABLE_FIELD: &str = "unreadable";
 /// What a wipe would destroy before it has reached the network.
 struct PendingText {
     draft_ids: Vec<Digest>,
-    /// The drafts of the notes that no mix has accepted yet.
+    /// The drafts of the notes that the network has not accepted yet.
     undelivered_ids: Vec<Digest>,
     /// The other records that have no receipt.
     unconfirmed_ids: Vec<Digest>,
