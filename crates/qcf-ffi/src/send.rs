@@ -158,6 +158,14 @@ impl Client {
         self.run_send(draft, options).await
     }
 
+    /// Does the proof of work for the next send, which then skips it for at least 30 minutes. It connects
+    /// first, which shows a watcher that the user is about to write, so call it only with her consent.
+    /// Returns a sentence if the network would refuse a send now.
+    pub async fn prepare_send(&self) -> Result<Option<String>> {
+        let result = self.run(|client| async move { Ok(client.prepare_send().await?) }).await?;
+        Ok(result.err().map(|refusal| qcf_client::explanation::describe_refusal(&refusal).into()))
+    }
+
     /// Returns the outbox as it is stored, oldest first. Uses no network.
     pub async fn list_outbox(&self) -> Result<Vec<OutboxEntry>> {
         let network = self.get_network();

@@ -9,7 +9,7 @@ use std::{
 
 use qcf_protocol::Network;
 
-use crate::{Core, Decryptor, Error, Listing, Profile};
+use crate::{Core, Decryptor, Error, Listing, Profile, core::WorkPool};
 
 /// Sends, fetches and replies for one user. Clones share their state.
 ///
@@ -39,6 +39,8 @@ pub struct Client {
     pub(crate) core: Core,
     pub(crate) profile: Profile,
     pub(crate) reporting: Reporting,
+    /// From [`Self::prepare_send`].
+    pub(crate) prepared_work: Arc<tokio::sync::Mutex<WorkPool>>,
     thread_count: usize,
     decryptor: Arc<OnceLock<Decryptor>>,
 }
@@ -96,6 +98,7 @@ impl Client {
             core: if profile.is_temporary() { core } else { profile.guard_connections(core) },
             profile,
             reporting: Reporting::OnReturn,
+            prepared_work: Arc::default(),
             thread_count: 0,
             decryptor: Arc::default(),
         }

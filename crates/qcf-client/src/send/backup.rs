@@ -193,7 +193,7 @@ impl Client {
         let mut delivery = self.start_backup_delivery(backup.id);
         let operation = self.core.start_operation();
         let (options, content) = (SendOptions::default(), SendContent::Backup(key, backup));
-        let prepared = prepare_envelope(&self.core, &operation, &options, content).await;
+        let prepared = prepare_envelope(self, &operation, &options, content).await;
         let prepared = prepared.expect("a backup has no input that can be invalid")?;
         let id = prepared.sealed_draft.submission.compute_id();
         let stored = PendingBackup { id, request_id: backup.id, status: prepared.to_status() };

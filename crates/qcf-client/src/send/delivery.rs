@@ -124,7 +124,7 @@ impl<'a> Delivery<'a> {
         let mut stop = pin!(stop);
         for _ in 0..MAX_ENVELOPE_COUNT {
             let operation = self.client.core.start_operation();
-            let prepare = prepare_envelope(&self.client.core, &operation, &self.options, content);
+            let prepare = prepare_envelope(self.client, &operation, &self.options, content);
             let prepared = match run_until_interrupted(prepare, stop.as_mut(), attempt).await {
                 Ok(prepared) => prepared?,
                 Err(Interruption::Stopped) => Err(Refusal::Interrupted),

@@ -18,6 +18,7 @@ mod log_search;
 mod note_size;
 mod outbox;
 mod path;
+mod preparation;
 mod privacy;
 mod progress;
 mod records;

@@ -86,6 +86,22 @@ impl Operation {
         Err(Refusal::NoOffer(OfferError::TooSlow { lead }))
     }
 
+    /// Gets the terms, closes the connection, and then does the work for `record_count` envelopes that `pool`
+    /// lacks. A send that takes the pool's lock waits for that work, and not for the terms.
+    pub async fn prepare_work(
+        self,
+        record_count: usize,
+        pool: &tokio::sync::Mutex<WorkPool>,
+    ) -> Result<(), Refusal> {
+        let terms = self.wait_for_keys().await?;
+        let slot_keys = terms.select_slots(&self, Instant::now(), 1);
+        let lead = terms.compute_lead(&self, Duration::ZERO);
+        let slot_keys = slot_keys.ok_or(Refusal::NoOffer(OfferError::TooSlow { lead }))?;
+        drop(self);
+        pool.lock().await.fill(&terms, &slot_keys, record_count, drop).await;
+        Ok(())
+    }
+
     /// Returns terms with a key. The first one of a network, or of a roster, takes a few seconds.
     async fn wait_for_keys(&self) -> Result<FreshTerms, Refusal> {
         let (stopwatch, mut backoff) = (self.start_stopwatch(), create_retry_backoff(self));

@@ -20,7 +20,7 @@ use super::{
     submission::SendContent,
 };
 use crate::{
-    InputError,
+    Client, InputError,
     core::{
         Core, FreshCheckpoint, Operation, Outcome, Refusal, SharedManifests, Traffic, UploadError,
     },
@@ -61,22 +61,22 @@ pub(super) struct PreparedSend {
 /// Selects the slots, does the work, and seals `content`. It reports the steps up to
 /// [`SendProgress::Working`](super::SendProgress) to `options`.
 pub(super) async fn prepare_envelope(
-    core: &Core,
+    client: &Client,
     operation: &Operation,
     options: &SendOptions,
     content: SendContent<'_>,
 ) -> Result<Result<PreparedSend, Refusal>, InputError> {
     // The client may learn only during the call that the servers have started to mix.
-    let mut network = core.subscribe_to_network();
+    let mut network = client.core.subscribe_to_network();
     let switch =
         async { drop(network.wait_for(|it| it.get_config().parameters.has_server_mixing).await) };
-    let prepare = mix::prepare_envelope(core, operation, options, content);
+    let prepare = mix::prepare_envelope(&client.core, operation, options, content);
     tokio::select! {
         biased;
         () = switch => {}
         result = Box::pin(prepare) => return result,
     }
-    Box::pin(servers::prepare_envelope(core, operation, options, content)).await
+    Box::pin(servers::prepare_envelope(client, operation, options, content)).await
 }
 
 impl Collected {

@@ -7,10 +7,10 @@ use tokio::time::Instant;
 
 use super::{Collected, Downloads, PreparedSend};
 use crate::{
-    InputError, PrivacyWarning, RecordBuilder, SendOptions, SendProgress,
+    Client, InputError, PrivacyWarning, RecordBuilder, SendOptions, SendProgress,
     core::{
         Core, MixError, OfferError, Operation, Outcome, Refusal, Resolution, SubmissionShape,
-        Traffic, UploadError, WorkPool, draw_first_collection_ms,
+        Traffic, UploadError, draw_first_collection_ms,
     },
     send::{
         commit_padding::get_commit_interval,
@@ -20,7 +20,7 @@ use crate::{
 };
 
 pub async fn prepare_envelope(
-    core: &Core,
+    client: &Client,
     operation: &Operation,
     options: &SendOptions,
     content: SendContent<'_>,
@@ -28,7 +28,7 @@ pub async fn prepare_envelope(
     options.report_progress(SendProgress::Connecting);
     let slot_limit = content.get_slot_limit(&operation.get_network());
     let (slot_count, has_backup) = (content.get_slot_count(), content.has_note_backup());
-    let mut pool = WorkPool::default();
+    let mut pool = std::mem::take(&mut *client.prepared_work.lock().await);
     let plan = operation.plan_submission(
         SubmissionShape { slot_count, record_count: slot_count + usize::from(has_backup) },
         slot_limit.as_ref().map_or(u64::MAX, |limit| limit.0),
@@ -53,8 +53,10 @@ pub async fn prepare_envelope(
     let (checkpoint, sent) =
         plan.seal(records.chain(&backup).map(|it| (it.log, it.record)).collect());
     let slot = sent.get_last_slot();
-    let due_ms =
-        draw_first_collection_ms(slot.start_ms..slot.end_ms, &mut core.create_schedule_rng());
+    let due_ms = draw_first_collection_ms(
+        slot.start_ms..slot.end_ms,
+        &mut client.core.create_schedule_rng(),
+    );
     Ok(Ok(PreparedSend {
         checkpoint,
         sealed_draft,

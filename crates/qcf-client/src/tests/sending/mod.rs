@@ -16,13 +16,13 @@ use std::{
 use parking_lot::Mutex;
 use qcf_protocol::{
     ReadRequest, Rejection, Request,
-    mixing::{EnvelopeSubmission, MixingRequest, TableKind},
+    mixing::{BEACON_INTERVAL_MS, EnvelopeSubmission, MixingRequest, TableKind},
 };
 use tokio::time::{Instant, advance, sleep, timeout};
 
 use super::{
     simulated_mixing::MixingBehavior,
-    simulation::{Behavior, Call, Simulation},
+    simulation::{Behavior, COMMIT_TIME, Call, Simulation},
     user::{DAY_MS, PERIOD_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
@@ -221,4 +221,39 @@ async fn slots_with_little_cover_cause_a_warning() {
     let expected = Some(PrivacyWarning::LittleCover { slot_s: 150, cover_mean: 1.0 });
     assert_eq!(user.get_privacy_warning(), expected);
     assert_eq!(send_without_waiting(&user).await.privacy_warning, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn prepared_work_serves_one_send_with_its_backup_unless_it_is_too_old() {
+    for (age_ms, is_valid) in [(30 * 60_000 - 5000, true), (80 * 60_000, false)] {
+        let simulation = Simulation::with_slots(4, SLOT_S);
+        let user = User::new(&simulation);
+        user.get_codename().await.unwrap();
+        // The beacon is as old as it can be.
+        simulation.advance_time(BEACON_INTERVAL_MS - 1000);
+        user.prepare_send().await.unwrap().unwrap();
+        assert_eq!(take_uploads(&simulation), []);
+        simulation.advance_time(age_ms);
+        for expects_work in [!is_valid, true] {
+            let has_worked = Arc::new(Mutex::new(false));
+            let recorded = has_worked.clone();
+            let options = SendOptions::default().without_waiting().with_progress(move |step| {
+                *recorded.lock() |= matches!(step, SendProgress::Working { .. });
+            });
+            let report = user.send_with_options(&create_draft("note"), &options, pending()).await;
+            assert!(report.unwrap().is_accepted);
+            assert_eq!(*has_worked.lock(), expects_work, "after {age_ms} ms");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_with_a_backup_is_accepted_after_two_blocks_and_one_padded_commit() {
+    let simulation = Simulation::with_slots(40, SLOT_S);
+    let user = User::new(&simulation);
+    user.get_codename().await.unwrap();
+    let start = Instant::now();
+    assert!(send_without_waiting(&user).await.is_accepted);
+    let limit = 2 * COMMIT_TIME + Duration::from_millis(1050);
+    assert!(start.elapsed() < limit, "{:?}", start.elapsed());
 }
