@@ -19,15 +19,17 @@ use qcf_protocol::{
 use tokio::sync::OnceCell;
 
 use super::{
-    Core, Fault, MixError, Operation, Outcome, Refusal, TimeoutError, Traffic, UnknownCause,
-    envelope_upload::to_mixing_response,
-    hedge::{COMMIT_DELAY, READ_DELAY},
+    Core, Fault, MixError, Operation, Outcome, Refusal, RoundTrips, TimeoutError, Traffic,
+    UnknownCause, envelope_upload::to_mixing_response, hedge::READ_DELAY,
 };
 use crate::blocking::run_blocking;
 
 /// A server whose checkpoint is older cannot say that a batch is unfinished, or lying servers could
 /// withhold a receipt with an old state.
 const MAX_CHECKPOINT_AGE_MS: u64 = 10_000;
+/// The hedging delay of a download. Its first chunk may wait behind a fetch's responses on a slow link,
+/// where a second stream would repeat every chunk.
+const STREAM_DELAY: RoundTrips = RoundTrips(24);
 
 /// The result of [`Core::resolve_submission`].
 pub struct Resolution {
@@ -247,7 +249,7 @@ impl Operation {
         while reader.lock().get_next_range().is_some() {
             let attempt = |server| operation.read_manifest_range(server, &reader, on_page);
             if let (_, Err(error)) =
-                operation.run_hedged("a manifest", COMMIT_DELAY, attempt).await?
+                operation.run_hedged("a manifest", STREAM_DELAY, attempt).await?
             {
                 return Ok(Err(error));
             }

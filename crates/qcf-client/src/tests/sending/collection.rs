@@ -189,25 +189,13 @@ async fn observe_syncs(
         if status.is_final() {
             return (status, observations);
         }
-        assert!(observations.len() < 20, "the download makes no progress");
+        // The manifest has 16 chunks.
+        assert!(observations.len() < 24, "the download makes no progress");
         let size = std::fs::metadata(user.directory.path().join("profile.db")).unwrap().len();
         simulation.take_calls();
         simulation.lock().clear_downlink();
         let start = Instant::now();
         user.reopen().sync(&FetchOptions::default()).await.unwrap();
-        eprintln!(
-            "{:?} {:?}",
-            start.elapsed(),
-            simulation
-                .lock()
-                .calls
-                .iter()
-                .map(|it| (
-                    it.time - start,
-                    format!("{:?}", it.request).chars().take(20).collect::<String>()
-                ))
-                .collect::<Vec<_>>()
-        );
         let get_position = |call: Call| match call.request {
             Request::Read(ReadRequest::Range(it)) => Some((call.time - start, it.start as usize)),
             _ => None,
