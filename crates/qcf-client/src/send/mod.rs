@@ -41,6 +41,7 @@ pub use self::{
     log_search::SearchResult,
     note_size::NoteSize,
     outbox::OutboxEntry,
+    path::MAX_SHORT_SLOT_S,
     privacy::PrivacyWarning,
     progress::{SendOptions, SendProgress},
     records::{Note, RecordBuilder},

@@ -118,6 +118,7 @@ impl State {
             MixingRequest::Submit(submission) => {
                 self.accept(submission).map(MixingResponse::Accepted)
             }
+            MixingRequest::Report(_) => Err(Rejection::Unavailable),
             MixingRequest::FindManifests { first, last } => {
                 let slot = self.get_slot(first.slot);
                 self.ledger.time_ms = self.ledger.time_ms.max(slot.end_ms);

@@ -65,7 +65,26 @@ fun main(arguments: Array<String>) = runBlocking {
             error("the cancelled fetch has returned")
         }.join()
         checkEqual(listOf("Second"), reporter.fetch().messages.map { it.note })
+
+        checkEditsAndAcceptance(openClient("editor"))
     }
+}
+
+suspend fun checkEditsAndAcceptance(client: Client) {
+    val draft = createDraft(Recipient.Address("ed@news.example", isNamed = false), "A")
+    client.saveDraft(draft)
+    val (version, edited) = getDraftVersion(draft) to draft.copy(note = "B")
+    check(getDraftVersion(edited) != version)
+    checkEqual(draft.id, client.saveEdit(edited, version))
+    val copyId = client.saveEdit(draft.copy(note = "C"), version)
+    checkEqual(listOf(draft.id to "B", copyId to "C"), client.listDrafts().map { it.id to it.note })
+
+    client.getCodename()
+    checkEqual(null, client.prepareSend())
+    val sent = client.sendDraft(edited, waitsForReceipt = false)
+    check(sent.isAccepted && sent.isBackedUp == true && sent.acceptanceSigners!!.size >= 3)
+    check("You are done" in sent.explanation)
+    checkThrows<QcfException.InvalidInput> { client.beginResend(sent.id!!) }
 }
 
 /** Has the codes mailed, and then passes the text of the mails as a user would paste it. */

@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from collections.abc import AsyncIterator, Awaitable
 from pathlib import Path
@@ -430,6 +431,68 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             while (entry := (await source.resolve_outbox())[0]).receipt_due_ms:
                 pass
         self.assertEqual((entry.outcome, entry.note), (qcf.Outcome.SAVED, NOTE))
+
+    async def test_prepared_send_does_no_work_and_survives_a_wipe(self) -> None:
+        source, recorder = await self.open_client("source"), SendRecorder()
+        address, codename = "hal@news.example", await source.get_codename()
+        self.assertIsNone(await source.prepare_send())
+        draft = qcf.create_draft(qcf.Recipient.ADDRESS(address, False), NOTE)
+        sent = await source.send_draft(draft, False, recorder)
+        self.assertEqual((sent.is_accepted, sent.is_backed_up), (True, True))
+        self.assertIn("You are done", sent.explanation)
+        self.assertFalse(any(event.is_working() for event in recorder.events))
+        await qcf.wipe_profile(str(self.directory / "source"))
+
+        device = await self.open_client("device")
+        async with asyncio.timeout(TIMEOUT_S):
+            while not (await device.restore_requests(address, codename)).request_ids:
+                pass
+        [restored] = await device.list_restored_requests()
+        self.assertEqual((restored.id, restored.is_accepted), (sent.id, True))
+
+    async def test_edit_of_an_outdated_version_becomes_a_new_draft(self) -> None:
+        source = await self.open_client("source")
+        draft = qcf.create_draft(qcf.Recipient.ADDRESS("ed@news.example", False), "A")
+        await source.save_draft(draft)
+        version = qcf.get_draft_version(draft)
+        draft.note = "B"
+        self.assertNotEqual(qcf.get_draft_version(draft), version)
+        self.assertEqual(await source.save_edit(draft, version), draft.id)
+        draft.note = "C"
+        copy_id = await source.save_edit(draft, version)
+        drafts = [(item.id, item.note) for item in await source.list_drafts()]
+        self.assertEqual(drafts, [(draft.id, "B"), (copy_id, "C")])
+        with self.assertRaises(qcf.QcfError.InvalidInput):
+            await source.save_edit(draft, "no version")
+
+    async def test_only_a_refused_entry_is_sent_again_and_only_once(self) -> None:
+        source = await self.open_client("source")
+        draft = qcf.create_draft(qcf.Recipient.ADDRESS("ed@news.example", False), NOTE)
+        loop = asyncio.get_running_loop()
+
+        class Canceller(qcf.SendListener):
+            def on_progress(self, progress: qcf.SendProgress, description: str) -> None:
+                if progress.is_uploading():
+                    loop.call_soon_threadsafe(task.cancel)
+                    time.sleep(0.3)
+
+        # The envelope is stored, and nothing uploads it until its slot has ended.
+        task = asyncio.create_task(source.send_draft(draft, False, Canceller()))
+        await asyncio.wait([task])
+        due_ms = (await source.list_outbox())[0].receipt_due_ms
+        assert due_ms is not None
+        await asyncio.sleep(due_ms / 1000 + 2 - time.time())
+        async with asyncio.timeout(TIMEOUT_S):
+            while (entry := (await source.resolve_outbox())[0]).receipt_due_ms:
+                pass
+        self.assertEqual(entry.outcome, qcf.Outcome.REFUSED)
+        resend = await source.begin_resend(entry.id)
+        self.assertEqual((resend, await source.begin_resend(entry.id)), (draft, draft))
+        sent = await source.send_draft(resend, waits_for_receipt=False)
+        assert sent.id is not None
+        for entry_id in (entry.id, sent.id):
+            with self.assertRaisesRegex(qcf.QcfError.InvalidInput, sent.id):
+                await source.begin_resend(entry_id)
 
     async def test_draft_is_delivered_once_even_after_its_deletion(self) -> None:
         source = await self.open_client("source")

@@ -82,6 +82,18 @@ form.addEventListener("input", () => {
   autosaveTimer = setTimeout(saveDraft, AUTOSAVE_DELAY_MS);
 });
 
+const preparation = document.getElementById("preparation");
+const [prepareButton, preparationStatus] = preparation.children;
+preparation.hidden = false;
+prepareButton.addEventListener("click", async () => {
+  prepareButton.hidden = true;
+  preparationStatus.textContent = "Preparing. You can go on typing.";
+  form.elements.note.focus();
+  const request = async () => (await verifyLaunch()) && fetch("prepare", { method: "POST" });
+  const response = await request().catch(() => {});
+  preparationStatus.textContent = response?.ok ? await response.text() : "The preparation failed. You can still send.";
+});
+
 // A failed post would replace the page, and its text, with the browser's error.
 form.addEventListener("submit", (event) =>
   submitAfterCheck(event, () => {

@@ -478,6 +478,22 @@ def check_counter_follows_the_note(browser: Browser) -> None:
         expect(counter).to_have_class("danger")
 
 
+def check_prepared_send_ends_at_accepted(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_tab(browser, url + "write")
+        page.get_by_role("button", name="Prepare").click()
+        page.locator("#address").fill("ada@news.example")
+        page.locator("#note").fill("typed meanwhile")
+        expect(page.locator("#preparation")).to_contain_text("Prepared.")
+        page.get_by_role("button", name="Send", exact=True).click()
+        status = page.get_by_role("status")
+        expect(status).to_contain_text("Accepted You are done, and can go offline.")
+        expect(page.locator("main")).to_contain_text("typed meanwhile")
+        page.goto(url + "profile")
+        expect(page.locator("main")).to_contain_text("Every key, note and message")
+        expect(page.locator("main")).not_to_contain_text("may not have arrived")
+
+
 def main() -> None:
     chromium_path = shutil.which("chromium")
     assert chromium_path, "chromium is not on PATH"

@@ -3,6 +3,8 @@
 
 pub mod harness;
 
+#[cfg(target_os = "linux")]
+mod acceptance;
 #[cfg(feature = "interop-tests")]
 mod bindings;
 mod changes;

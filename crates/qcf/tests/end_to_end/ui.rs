@@ -626,7 +626,7 @@ fn service_worker_of_an_earlier_origin_does_not_control_the_next_launch_in_chrom
 /// Runs the checks `names` of `tabs.py` with the profile of `client`.
 #[cfg(feature = "interop-tests")]
 #[track_caller]
-fn run_tab_checks(client: &TestClient, names: &[&str]) {
+pub fn run_tab_checks(client: &TestClient, names: &[&str]) {
     crate::harness::run_program(
         std::process::Command::new("python3")
             .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser/tabs.py"))

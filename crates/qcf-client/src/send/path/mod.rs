@@ -30,7 +30,8 @@ use crate::{
 const MIN_MIX_WAIT_MS: u64 = 20_000;
 /// The same if the servers mix: f + 1 hops, of which f may follow a timeout.
 const MIN_SERVER_WAIT_MS: u64 = 120_000;
-const MAX_SHORT_SLOT_MS: u64 = 30_000;
+/// With longer slots, a person is not kept waiting for the receipt of what the servers have accepted.
+pub const MAX_SHORT_SLOT_S: u32 = 30;
 
 /// What has been downloaded of one record's manifests, which stays valid if the request is dropped, and
 /// what the concurrent requests of the call download.
@@ -157,7 +158,7 @@ impl PendingReceipt {
     /// Returns whether its delivery takes only seconds, so that a person can wait for the receipt.
     pub fn has_short_slot(&self) -> bool {
         let slot_ms = self.get_slot_range_ms();
-        slot_ms.end - slot_ms.start <= MAX_SHORT_SLOT_MS
+        slot_ms.end - slot_ms.start <= u64::from(MAX_SHORT_SLOT_S) * 1000
     }
 
     /// Returns whether the submission holds the backup of its request.

@@ -86,7 +86,7 @@ impl Command {
             Self::Mark(arguments) => filter::run_mark(arguments),
             Self::Inbox(arguments) => inbox::run_list(arguments, format),
             Self::Thread(arguments) => thread::run(arguments),
-            Self::Reply(arguments) => send::run_reply(arguments),
+            Self::Reply(arguments) => send::run_reply(arguments, format),
             Self::Codename(arguments) => codename::run_codename(arguments),
             Self::Restore(arguments) => codename::run_restore(arguments),
             Self::Wipe(arguments) => codename::run_wipe(arguments),

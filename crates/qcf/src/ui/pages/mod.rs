@@ -56,6 +56,7 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/dismiss", post(inbox::dismiss_warning))
         .route("/message", get(message::show_message))
         .route("/write", get(write::show_form).post(write::send_form))
+        .route("/prepare", post(sending::prepare_send))
         .route("/sending", get(sending::show_progress))
         .route("/delete-draft", post(sending::delete_draft))
         .route("/cancelled", get(sending::show_cancellation))

@@ -2,7 +2,9 @@
 
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::html;
-use qcf_client::{Digest, DraftStatus, Error, InputError, SendProgress};
+use qcf_client::{
+    Digest, DraftStatus, Error, InputError, SendProgress, explanation::describe_refusal,
+};
 
 use super::{
     AppState, IdQuery, Query,
@@ -48,6 +50,17 @@ pub async fn show_progress(app: AppState, Query(IdQuery { id }): Query<IdQuery>)
         }
     };
     Ok(add_refresh_header(app.render_page(Section::Write, content).await?, REFRESH_INTERVAL_S))
+}
+
+/// Returns the sentence that `editor.js` shows in place of its button.
+pub async fn prepare_send(app: AppState) -> PageResult {
+    // On a task of its own, since pressing Send ends this request.
+    let result = tokio::spawn(async move { app.client.prepare_send().await }).await??;
+    Ok(match result {
+        Ok(()) => "Prepared. Your next send skips that work.",
+        Err(refusal) => describe_refusal(&refusal),
+    }
+    .into_response())
 }
 
 /// An editor's form names its draft itself, since its script may have moved the text to a new one.

@@ -214,6 +214,10 @@ async fn render_form(
                 " " button.secondary name="confirmed_doubt" value=(text) { "Send anyway" }
             }
             " " button.secondary name="is_save_only" value="true" formnovalidate { "Save draft" }
+            p.hint #preparation hidden {
+                button.secondary type="button" { "Prepare" } " "
+                span aria-live="polite" { "does the computing of a send while you type. It connects to the network now, which shows a watcher that you are about to write." }
+            }
             noscript { p.hint { "Save or send the note before you close this tab. If the browser then shows an error, go back at once to copy it." } }
             p.banner.danger #unsaved role="alert" hidden {
                 "Your text could not be saved, so it cannot be sent. Copy the text before you leave this page. "

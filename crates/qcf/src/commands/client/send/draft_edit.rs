@@ -1,0 +1,124 @@
+//! Keeps the text of a send in the profile, whatever stops the command.
+
+use anyhow::anyhow;
+use qcf_client::{
+    Digest, Draft, DraftConflict, DraftStatus, InputError, Profile, ProfileError, ProfileErrorKind,
+    SendStatus,
+};
+
+use crate::{
+    commands::client::{
+        context::convert_error,
+        outbox::{format_search_command, get_named_option},
+    },
+    describe::format_short_id,
+    outcome::CommandError,
+};
+
+/// The text of a command, which another editor may change in the profile while the command waits.
+pub struct DraftEdit {
+    pub draft: Draft,
+    /// The version that the command has last read or stored.
+    pub expected_version: Digest,
+    /// Whether an outbox entry holds the note, so that the command need not store it.
+    pub is_resend: bool,
+}
+
+impl From<Draft> for DraftEdit {
+    fn from(draft: Draft) -> Self {
+        Self { expected_version: draft.get_version(), draft, is_resend: false }
+    }
+}
+
+impl DraftEdit {
+    /// Stores a draft that has a note. A new one takes the id of a stored copy, as after a repeated
+    /// command, so that a deletion, edit or send of that copy stops this command.
+    fn store_in(&mut self, profile: &Profile) -> Result<Option<DraftConflict>, ProfileError> {
+        if !self.is_storable(profile) {
+            return Ok(None);
+        }
+        let draft = &mut self.draft;
+        if profile.get_draft_status(&draft.id)?.is_none() {
+            draft.id = profile.find_draft_with_text(draft)?.unwrap_or(draft.id);
+        }
+        let conflict = profile.save_edit(draft, Some(self.expected_version))?;
+        if conflict.is_none() {
+            self.expected_version = draft.get_version();
+        }
+        Ok(conflict)
+    }
+
+    /// Like [`Self::store_in`], and fails if another editor has made the send impossible.
+    pub fn store_before_send(&mut self, profile: &Profile) -> Result<(), CommandError> {
+        let conflict = self.store_in(profile).map_err(convert_error)?;
+        conflict.map_or(Ok(()), |conflict| Err(convert_error(conflict.cause)))
+    }
+
+    fn is_storable(&self, profile: &Profile) -> bool {
+        !profile.is_temporary() && !self.draft.note.trim().is_empty()
+    }
+}
+
+/// Returns the draft whose id starts with `prefix`, or that sends the note of such an outbox entry again.
+pub fn find_draft(profile: &Profile, prefix: &str) -> Result<DraftEdit, CommandError> {
+    let id = profile.find_id(prefix).map_err(convert_error)?;
+    let get_sent_draft = |id| profile.get_sent_draft(&id).map_err(convert_error);
+    match profile.get_draft_status(&id).map_err(convert_error)? {
+        Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => return Ok(draft.into()),
+        // Its send fails, and an edited note is then kept.
+        Some(DraftStatus::Sent { record_id }) => {
+            let error = || convert_error(InputError::DraftAlreadySent { record_id });
+            return get_sent_draft(record_id)?.map(Into::into).ok_or_else(error);
+        }
+        Some(DraftStatus::Deleted) => return Err(convert_error(InputError::DraftDeleted)),
+        None => {}
+    }
+    let sent_draft = get_sent_draft(id)?.ok_or_else(|| convert_error(InputError::UnknownId))?;
+    match profile.get_outbox_entry(&id).map_err(convert_error)?.map(|entry| entry.status) {
+        Some(SendStatus::Saved(_)) => return Ok(sent_draft.into()),
+        Some(status) if status.get_pending_receipt().is_some() => {
+            let (error, command) =
+                (InputError::DraftAlreadySent { record_id: id }, format_search_command(&id));
+            return Err(CommandError::bad_input(anyhow!(
+                "{error}, and awaits its receipt. If that is late, {command}"
+            )));
+        }
+        _ => {}
+    }
+    let draft = profile.begin_resend(&id).map_err(convert_error)?;
+    if draft.get_version() != sent_draft.get_version() {
+        return Err(CommandError::bad_input(anyhow!(
+            "nothing was sent: the note of that entry has been edited since, as the draft {}, \
+             which `qcf outbox` shows",
+            format_short_id(&draft.id)
+        )));
+    }
+    Ok(DraftEdit { is_resend: true, ..draft.into() })
+}
+
+/// Keeps `edit`, whose send has failed with `error`, and adds where it is to that error.
+pub fn keep_draft_after(
+    error: CommandError,
+    profile: &Profile,
+    mut edit: DraftEdit,
+) -> CommandError {
+    let id = match edit.store_in(profile) {
+        Ok(None) if edit.is_storable(profile) => edit.draft.id,
+        Err(ProfileError { kind: ProfileErrorKind::Locked, .. }) => edit.draft.id,
+        Ok(Some(DraftConflict { copy_id: Some(copy_id), .. })) => copy_id,
+        _ => return error,
+    };
+    let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(&edit.draft));
+    if matches!(profile.is_unanswerable_reply(&edit.draft), Ok(true)) {
+        let cause = anyhow!(
+            "{cause:#}\nThe note is kept as a draft, which cannot be sent: it answers a notice, or a \
+             message or request that the profile lacks. `qcf outbox` shows it, and `qcf delete {id}` erases it."
+        );
+        return CommandError { cause, ..error };
+    }
+    let cause = anyhow!(
+        "{cause:#}\nThe note is kept as a draft: `qcf outbox` shows it, `qcf send [ADDRESS] --draft {id}{option} \
+         [--edit]` sends it, and `qcf delete {id}` erases it."
+    );
+    CommandError { cause, ..error }
+}

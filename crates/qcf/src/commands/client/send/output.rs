@@ -1,0 +1,174 @@
+//! What a send prints: its codename, its progress and its result.
+
+use std::io::{self, IsTerminal, Write};
+
+use qcf_client::{
+    Address, Draft, Network, Outcome, SendOptions, SendProgress, SendReport,
+    core::UnknownCause,
+    explanation::{
+        NO_RECEIPT_TEXT, describe_accepted, describe_codename, describe_outcome, describe_refusal,
+    },
+};
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use crate::{
+    commands::client::{
+        outbox::{format_search_command, get_named_option},
+        receipt::describe_receipt,
+    },
+    describe::{encode_session_key, format_short_id},
+    outcome::{Exit, Format, Report, print_diagnostic},
+    progress::Progress,
+};
+
+/// Writes `words` to standard error, and in the text format to standard output, unless both are the
+/// terminal. Fails if the stream that shows the send's other text does not take them.
+pub fn print_codename(words: &str, format: Format, network: &Network) -> io::Result<()> {
+    let text = Zeroizing::new(format!("Your codename: {words}\n{}", describe_codename(network)));
+    if format == Format::Json {
+        return writeln!(io::stderr(), "{}", *text);
+    }
+    if !(io::stdout().is_terminal() && io::stderr().is_terminal()) {
+        print_diagnostic(&text);
+    }
+    writeln!(io::stdout(), "{}", *text).and_then(|()| io::stdout().flush())
+}
+
+/// The progress line stays until the result is dropped.
+pub fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
+    let progress = Progress::start("storing the draft");
+    // `confirm_draft` has asked about several records.
+    let options = SendOptions::default().with_several_records().with_progress(move |step| {
+        progress.set_message(&step.to_string());
+        if let SendProgress::Accepted { receipt_due_ms, is_agreed, .. } = step
+            && is_waiting
+        {
+            let text = describe_accepted(is_agreed, receipt_due_ms);
+            let advice = match is_temporary {
+                true => "After Ctrl-C, the note still travels, and you get no receipt.".to_owned(),
+                false => format!(
+                    "Ctrl-C is safe: `qcf outbox` collects it {}.",
+                    describe_collection_time(is_agreed)
+                ),
+            };
+            progress.suspend(|| {
+                print_diagnostic(&format!("Accepted. {text}\nWaiting for the receipt. {advice}"))
+            });
+        }
+    });
+    if is_waiting { options } else { options.without_waiting() }
+}
+
+/// Returns when a receipt can be collected. Servers keep a manifest for as long as its records.
+fn describe_collection_time(is_agreed: bool) -> &'static str {
+    if is_agreed { "later" } else { "within 7 days" }
+}
+
+/// `codename` is that of a temporary profile, which keeps no draft and no outbox.
+pub fn create_report(
+    report: &SendReport,
+    draft: &Draft,
+    codename: Option<&str>,
+    network: &Network,
+) -> Report {
+    let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
+    let (outcome, exit, receipt, reason) = match &report.outcome {
+        // After exit code 0, a source may rely on her codename alone.
+        Outcome::Saved(receipt) if report.is_backed_up == Some(false) => {
+            let reason = "the request is saved, and its backup has no receipt";
+            ("saved", Exit::Unknown, Some(receipt), Some(reason.to_owned()))
+        }
+        Outcome::Saved(receipt) => ("saved", Exit::Done, Some(receipt), None),
+        Outcome::Refused(refusal) => ("refused", Exit::Refused, None, Some(refusal.to_string())),
+        Outcome::Unknown(cause) => ("unknown", Exit::Unknown, None, Some(cause.to_string())),
+        Outcome::Unresolvable => {
+            ("unknown", Exit::Unknown, None, Some("no receipt will come".to_owned()))
+        }
+    };
+    let signers = receipt.map(|it| it.list_signers()).or(report.acceptance_signers.clone());
+    let mut text = match &report.outcome {
+        Outcome::Saved(receipt) => format!(
+            "Saved for {recipient}: {}\n  {}",
+            describe_receipt(receipt),
+            describe_outcome(report, network)
+        ),
+        Outcome::Refused(refusal) if codename.is_some() => format!(
+            "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
+            describe_refusal(refusal)
+        ),
+        Outcome::Unknown(_) if codename.is_some() && report.is_accepted && signers.is_some() => {
+            format!(
+                "Accepted for {recipient}.\n{} You get no receipt.",
+                describe_outcome(report, network)
+            )
+        }
+        Outcome::Unknown(UnknownCause::NotAwaited) if codename.is_some() && report.is_accepted => {
+            format!(
+                "Accepted for {recipient}. The note still travels, and you get no receipt. Do not send it again."
+            )
+        }
+        Outcome::Unknown(cause) if codename.is_some() => {
+            format!(
+                "Unknown for {recipient}: {cause}. The note may or may not arrive, and you get no receipt."
+            )
+        }
+        Outcome::Refused(refusal) => format!(
+            "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again: \
+             `qcf send --draft {}{}`",
+            describe_refusal(refusal),
+            format_short_id(&report.draft_id),
+            get_named_option(draft)
+        ),
+        Outcome::Unknown(cause) => format!(
+            "{} for {recipient}{}.\n{}\n`qcf outbox` {}.",
+            if report.is_accepted { "Accepted" } else { "Unconfirmed" },
+            if matches!(cause, UnknownCause::NotAwaited) {
+                String::new()
+            } else {
+                format!(": {cause}")
+            },
+            describe_outcome(report, network),
+            if report.is_accepted {
+                format!("collects the receipt {}", describe_collection_time(signers.is_some()))
+            } else {
+                "continues the send, so run it soon".to_owned()
+            },
+        ),
+        Outcome::Unresolvable if signers.is_some() => {
+            format!("Accepted for {recipient}.\n{}", describe_outcome(report, network))
+        }
+        Outcome::Unresolvable => match report.id.filter(|_| codename.is_none()) {
+            Some(id) => format!(
+                "Unknown for {recipient}. {}\n{}",
+                describe_outcome(report, network),
+                format_search_command(&id)
+            ),
+            None => format!("Unknown for {recipient}. {NO_RECEIPT_TEXT}"),
+        },
+    };
+    let session_key = report.session_key.as_ref().map(encode_session_key);
+    text.extend(report.id.map(|id| format!("\n  id {id}")));
+    text.extend(session_key.as_ref().map(|key| format!("\n  session key {key}")));
+    let json = json!({
+        "outcome": outcome,
+        "reason": reason,
+        "id": report.id,
+        "address": report.address,
+        "period": report.log.map(|log| log.period),
+        "mailbox": report.log.map(|log| log.mailbox),
+        "is_accepted": report.is_accepted,
+        "record_count": report.record_count,
+        "is_backed_up": report.is_backed_up,
+        "codename": codename,
+        "receipt_due_ms": report.receipt_due_ms,
+        "privacy_warning": report.privacy_warning.map(|warning| warning.to_string()),
+        "draft_id": report.is_draft_stored.then_some(report.draft_id),
+        "position": receipt.map(|receipt| receipt.get_proof().position),
+        "signers": signers,
+        "session_key": session_key,
+        "bytes_sent": report.traffic.bytes_sent,
+        "bytes_received": report.traffic.bytes_received,
+    });
+    Report::new(json, text).with_exit(exit)
+}
