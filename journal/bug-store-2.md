@@ -55,3 +55,15 @@ The snapshots above are gone. Every read now [ignores a held lock](profile-locks
 That closes the first item of "Still open", and the collection's wait for another process's commit. A collection that must write first still waits; it ends with the separate mixes.
 
 `watch_polls_while_another_process_commits` was expected to fail, and now passes. `tests::locks` in `qcf-profile` covers opening and reading under a lock, and reads beside running commits.
+
+## Collections no longer wait, if the servers mix
+
+| Wait | Fix |
+|---|---|
+| An overdue request was counted first | No count. It kept an entry mix from marking its senders, and no 13 servers can withhold a manifest |
+| A repeated upload was recorded first | That only matters while the original send runs, and a sync or a watch then leaves the upload to it. Otherwise the mark is a deferred change, whose sync of the directory also completes a commit that a kill has cut short |
+| An acceptance was stored before the next request | A turn keeps what it learns, and the call stores it at its end |
+| A watch stored its receipts before its next collection | It stores them beside its loop |
+
+`qcf outbox` beside a running send still waits for the lock, and so does every collection from a separate mix.
+The expected failure is now part of `due_and_overdue_receipts_are_collected_while_a_commit_holds_the_profile`.

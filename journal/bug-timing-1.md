@@ -29,3 +29,5 @@ It lies above the interface of `send/path`, so it holds for every path.
 **Cost.** A send is accepted 1 s later, and one with a backup 3 s later. On a local cluster with slots of 1 s it is 0.25 and 0.75 s. A send that is stopped in that time stays in the outbox, and a later call uploads it.
 
 **Test.** `upload_starts_at_the_same_time_after_a_short_and_a_long_commit` failed before. The audit was not run again.
+
+**Later.** If the servers mix, a backup leaves with its request, so a send has one padding. It starts when the work ends. See [done-at-accepted.md](done-at-accepted.md).

@@ -67,6 +67,6 @@ after 12.0 s. Each received 71 to 135 kB, nearly all of it polls every 250 ms, w
 
 ## Not done
 
-- A request and its backup are two submissions, with two downloads of the same manifest.
-- A sync gives collections about 4 s, and keeps no part of a manifest. At 32 kbit/s, 164 kB take 41 s.
+[done-at-accepted.md](done-at-accepted.md) has the later work on backups, the time to the upload, and slow links.
+
 - A change of the roster ends the keys of the open slots. A send whose terms precede it retries until its slot ends, and is then refused.
