@@ -278,7 +278,7 @@ fn codename_is_ready_only_once_its_backups_have_receipts() {
 fn codename_offers_a_refused_backup_again_while_its_request_awaits_the_receipt() {
     let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
     let (source, proxy) = (cluster.create_client("source"), SlowProxy::start(Duration::ZERO));
-    source.run(&["codename"]).expect_json(0);
+    source.run(&["outbox"]).expect_json(0);
     // Forwards to `proxy` the connections that precede the outbox entry, and closes that of the backup.
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -296,6 +296,8 @@ fn codename_offers_a_refused_backup_again_while_its_request_awaits_the_receipt()
     });
     let ui = TestUi::launch(&source);
     ui.post("write", &format!("address={REPORTER}&note=tip"));
+    wait_until("the request is accepted", || ui.get("sent").text.contains(">Accepted<"));
+    ui.post("codename", "").expect(303, "location: codename");
     wait_until("the page offers the backup", || ui.get("codename").text.contains("Back up again"));
     ui.get("codename").expect(200, ">Incomplete<");
 }
