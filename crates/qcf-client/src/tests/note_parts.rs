@@ -60,9 +60,7 @@ impl PartWriter {
         pair: &Pair,
         seal: impl Fn(RecordBuilder, &NoteField) -> T,
     ) -> T {
-        let ledger = &pair.simulation.lock().ledger;
-        let slot = ledger.network.get_slot_at(ledger.time_ms).unwrap();
-        seal(RecordBuilder::new(&ledger.network, &slot), &self.note.encode_part(&self.links))
+        pair.simulation.create_record(|builder| seal(builder, &self.note.encode_part(&self.links)))
     }
 }
 
