@@ -54,8 +54,8 @@ deviation is 0.77 bits, where the rounding gave 0.29 bits. Over many sends both 
 A sync keeps what it has downloaded of a manifest. I considered storing only a cursor and her match, padded to one size. The raw pages cost up to 820 kB in the profile for a while, but nobody has searched them, so
 no padding has to be right. The download continues under its first head, and each stored page is verified again.
 
-The first test at 32 kbit/s found that the download was hedged after 0.6 s, while its first chunk waited behind other responses. Three or four servers then sent every chunk. The delay is now 2.4 s. In that
-simulation a sync gets about one chunk of 10 kB, so a quiet day's manifest takes up to 24 syncs, and one `qcf outbox`. Sixteen receipts of one batch were sixteen downloads, of which a sync at 128 kbit/s finished none. A call now shares one.
+The first test at 32 kbit/s found that the download was hedged after 0.6 s, while its first chunk waited behind other responses. Three or four servers then sent every chunk. The delay is now 2.4 s. That was not
+enough: a sync's 4 s ended just before its first chunk of 10 kB, and 24 syncs did not finish 164 kB. So a sync on a slow link waits 10 s longer. Sixteen receipts of one batch were sixteen downloads, of which a sync at 128 kbit/s finished none. A call now shares one.
 
 ## Tests
 

@@ -21,7 +21,7 @@ pub fn describe_restored_outcomes<'a>(
     match notes.into_iter().all(|note| note.status.is_some() || note.is_agreed) {
         true => "The servers accepted every restored request, so you need not send any again.",
         false => {
-            "Unless a request is marked as accepted, its backup does not say whether it arrived. Only the outcome of the send, or a reply, shows that."
+            "Unless it is marked as accepted, a backup does not say whether its request arrived. Only the outcome of the send, or a reply, shows that."
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{
-    OutboxEntry, SendStatus,
+    OutboxEntry, PendingReceipt, SendStatus,
     outbox::PendingSend,
     status::SendEvent,
     turn::{Turn, TurnResult},
@@ -31,6 +31,8 @@ const SYNC_COLLECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// What a sync adds for each further concurrent collection on a fast link: a handshake and a receipt, about
 /// 5 kB, at the lowest rate that counts as fast.
 const COLLECTION_TRANSFER_TIME: Duration = Duration::from_millis(450);
+/// What a sync adds on a slow link for manifests. One chunk takes 2.6 s at 32 kbit/s, and counts only whole.
+const SLOW_MANIFEST_TIME: Duration = Duration::from_secs(10);
 /// How often a watch looks for entries that other commands have left, in whole seconds.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a watch waits after it got no fresh checkpoint, or could not write the profile.
@@ -258,7 +260,11 @@ impl Client {
                     if is_link_slow { 0 } else { turns.len().min(connection_count) - 1 };
                 let timeout = round_timeout * round_count as u32
                     + COLLECTION_TRANSFER_TIME * other_count as u32;
-                deadline = deadline.min(Instant::now() + timeout);
+                let has_manifest = turns.iter().any(|turn| {
+                    turn.send.status.get_pending_receipt().is_some_and(PendingReceipt::has_manifest)
+                });
+                let manifest_time = SLOW_MANIFEST_TIME * u32::from(is_link_slow && has_manifest);
+                deadline = deadline.min(Instant::now() + timeout + manifest_time);
             }
             if let Ok(checkpoint) = &checkpoint
                 && caller != Caller::Outbox

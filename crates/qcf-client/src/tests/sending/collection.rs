@@ -189,8 +189,7 @@ async fn observe_syncs(
         if status.is_final() {
             return (status, observations);
         }
-        // The manifest has 16 chunks.
-        assert!(observations.len() < 24, "the download makes no progress");
+        assert!(observations.len() < 16, "the download is too slow: {observations:?}");
         let size = std::fs::metadata(user.directory.path().join("profile.db")).unwrap().len();
         simulation.take_calls();
         simulation.lock().clear_downlink();
@@ -210,7 +209,7 @@ async fn observe_syncs(
 async fn syncs_on_a_slow_link_continue_one_download_wherever_it_lists_the_record() {
     const COVER_COUNT: usize = 16_383;
     let (status, expected) = observe_syncs((0, COVER_COUNT), MixingBehavior::Honest).await;
-    assert!(matches!(status, SendStatus::Saved(_)) && expected.len() > 4, "{expected:?}");
+    assert!(matches!(status, SendStatus::Saved(_)) && expected.len() > 2, "{expected:?}");
     let (status, observed) = observe_syncs((COVER_COUNT, 0), MixingBehavior::Honest).await;
     assert!(matches!(status, SendStatus::Saved(proof) if proof.is_transferable()));
     assert_eq!(observed, expected);
