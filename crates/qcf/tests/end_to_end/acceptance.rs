@@ -20,6 +20,8 @@ fn launch_with_long_slots() -> TestCluster {
 fn with_long_slots_no_command_on_a_terminal_holds_a_source_after_accepted() {
     let cluster = launch_with_long_slots();
     let source = cluster.create_client("source");
+    // A terminal would ask for the passphrase of a new profile.
+    source.run(&["outbox"]).expect_json(0);
     for options in [&[][..], &["--temporary"]] {
         let arguments = [&["send", REPORTER, "--note", "tip"], options].concat();
         let output = Terminal::spawn(source.build_command(&arguments), 400).expect_exit(4);

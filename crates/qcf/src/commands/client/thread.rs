@@ -63,9 +63,8 @@ pub fn format_sent_note(sent: &SentNote) -> String {
     format!(
         "You wrote to {recipient} ({})\n  id {}{}\n{}",
         match sent.status {
-            Some(SendStatus::Accepted(_) | SendStatus::AcceptedWithoutReceipt)
-                if sent.is_agreed =>
-                "accepted",
+            Some(SendStatus::Accepted(_)) if sent.is_agreed => "accepted, and awaiting its receipt",
+            Some(SendStatus::AcceptedWithoutReceipt) => "accepted",
             None if sent.is_agreed => "accepted, and restored",
             Some(SendStatus::Uploading(..) | SendStatus::Accepted(_)) => {
                 "awaiting its receipt: see `qcf outbox`"
