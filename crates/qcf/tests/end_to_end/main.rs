@@ -3,8 +3,6 @@
 
 pub mod harness;
 
-#[cfg(target_os = "linux")]
-mod acceptance;
 #[cfg(feature = "interop-tests")]
 mod bindings;
 mod changes;

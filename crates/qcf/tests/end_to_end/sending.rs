@@ -1,5 +1,8 @@
 //! What `qcf send`, `qcf outbox` and the page say of a send whose output, receipt or backup fails.
 
+#[cfg(target_os = "linux")]
+mod acceptance;
+
 use std::{
     fs::{self, File, Permissions},
     os::unix::fs::PermissionsExt,
