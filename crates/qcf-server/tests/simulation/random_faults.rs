@@ -25,6 +25,15 @@ use rand::{
 const DEFAULT_SEEDS: [Range<u64>; 2] = [0..25, 50_020..50_045];
 const BYZANTINE_MIXING_SEEDS: Range<u64> = 0..8;
 const OUTAGE_SEEDS: Range<u64> = 0..12;
+const HANDOVER_SEEDS: Range<u64> = 0..6;
+const HANDOVER_FAULTS: [Fault; 6] = [
+    Fault::Crash,
+    Fault::Restart,
+    Fault::CrashEverywhere,
+    Fault::Partition,
+    Fault::CutRandomLinks,
+    Fault::DelayAndLose,
+];
 /// More outages could exceed the limit on extended periods.
 const OUTAGE_COUNT: usize = 3;
 /// The seeds that one test runs at once.
@@ -143,6 +152,46 @@ fn delivers_every_accepted_envelope_across_clock_jumps_and_period_ends() {
             }
             injector.inject_faults(cluster, 2).await;
             run_faults(cluster, 0).await;
+            cluster.wait_for_deliveries(120_000).await;
+        });
+    });
+}
+
+/// Every fault meets a change that replaces, adds or removes a server.
+#[test]
+fn delivers_every_accepted_envelope_across_changes_of_the_roster_under_random_faults() {
+    run_listed_seeds(list_seeds(HANDOVER_SEEDS), |seed| {
+        Setup { seed, spare_count: 3, ..Setup::for_mixing(4) }.run(async |cluster| {
+            cluster.start_sends(1).await;
+            let (mut injector, mut spares) = (Injector::default(), 4..7);
+            for _ in 0..3 {
+                let mut members = cluster.list_members();
+                let (index, kind) =
+                    (cluster.rng.random_range(0..4), cluster.rng.random_range(0..3));
+                match kind {
+                    0 if members.len() > 4 => _ = members.remove(index),
+                    1 => members[index] = spares.next().unwrap(),
+                    _ => members.extend(spares.next()),
+                }
+                println!("{} ms: the roster changes to {members:?}", cluster.get_time_ms());
+                start_everywhere(cluster).await;
+                start_random_sends(cluster).await;
+                cluster.propose_change(Some(members));
+                for _ in 0..3 {
+                    let delay_ms = cluster.rng.random_range(0..1500);
+                    cluster.run_for(delay_ms).await;
+                    let server = cluster.rng.random_range(0..cluster.servers.len());
+                    let fault = *HANDOVER_FAULTS.choose(&mut cluster.rng).unwrap();
+                    println!("{} ms: {fault:?}, server {server}", cluster.get_time_ms());
+                    injector.inject_fault(cluster, fault, server).await;
+                }
+                cluster.run_for(2000).await;
+                cluster.peers.lock().conditions = Conditions::default();
+                start_everywhere(cluster).await;
+                let has_no_change = |cluster: &Cluster| cluster.clients.change.is_none();
+                cluster.wait_until("the change applies", 90_000, has_no_change).await;
+                cluster.wait_for_members().await;
+            }
             cluster.wait_for_deliveries(120_000).await;
         });
     });

@@ -2,10 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use qcf_protocol::mixing::get_threshold;
-use qcf_server::MixingFault;
+use qcf_consensus::Channel;
+use qcf_protocol::mixing::{DkgStep, Statement, Transaction, get_threshold};
+use qcf_server::{
+    MixingFault,
+    replica::messages::{PendingMessage, decode_message},
+};
 use qcf_store::fault_injection::PowerLoss;
-use qcf_testing::cluster::{Cluster, Setup};
+use qcf_testing::{
+    cluster::{Cluster, Setup},
+    network::Message,
+};
 
 use super::{HOUR_MS, step_clocks};
 
@@ -101,6 +108,10 @@ fn faulty_dealers_delay_neither_their_own_removal_nor_that_of_others() {
         Setup { spare_count: 2, ..Setup::for_mixing(7) }.run(async |cluster| {
             send_into_last_slot(cluster).await;
             (0..2).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDealing));
+            cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+                let is_dropped = message.sender >= 2 && holds_dealing(&message);
+                (!is_dropped).then_some(message)
+            }));
             start_change(cluster, members).await;
             let mut dealers = BTreeSet::new();
             let start_ms = cluster.get_time_ms();
@@ -108,6 +119,10 @@ fn faulty_dealers_delay_neither_their_own_removal_nor_that_of_others() {
                 assert!(cluster.get_time_ms() < start_ms + 10_000, "timeout: the handover");
                 let dkg = cluster.get_mixing_state().keys.dkg;
                 dealers.extend(dkg.into_iter().flat_map(|dkg| dkg.dealings.into_keys()));
+                // Honest dealings are gossiped only once a block holds a faulty one.
+                if dealers.first().is_some_and(|&dealer| dealer < 2) {
+                    cluster.peers.lock().conditions.filter = None;
+                }
                 cluster.run_for(10).await;
             }
             assert!(dealers.contains(&0) || dealers.contains(&1), "the dealers were {dealers:?}");
@@ -224,6 +239,16 @@ pub async fn send_into_last_slot(cluster: &mut Cluster) {
 
 pub fn list_share_numbers(cluster: &Cluster, server: usize) -> BTreeSet<u64> {
     cluster.servers[server].disk.keys.lock().mixing_shares.keys().copied().collect()
+}
+
+fn holds_dealing(message: &Message) -> bool {
+    let is_dealing = |transaction: &Transaction| {
+        let Transaction::Statement(signed) = transaction else { return false };
+        matches!(signed.statement, Statement::Dkg { step: DkgStep::Dealing(_), .. })
+    };
+    message.channel == Channel::Pending
+        && decode_message::<PendingMessage>(&message.bytes)
+            .is_some_and(|pending| pending.transactions.iter().any(|it| is_dealing(it)))
 }
 
 async fn start_steady_sends(cluster: &mut Cluster, round_count: usize) {
