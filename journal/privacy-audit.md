@@ -170,3 +170,19 @@ to its client is close to its closed form. It now applies only to notices.
 | With reservations and a lying server | 14,000, twice | 0.146, 0.135 | 0.192, 0.193 | 0.186, 0.199 |
 
 The 0.218 did not recur in 43,000 pairs, and the entry's mean cover was 3.98 to 4.01. Cover is drawn without any input from the batch, so we take it for chance.
+
+## While the servers mix
+
+The lying entry and exit went with the separate mixes. In their place is an observer who knows the permutations of f of a batch's f + 1 hops.
+
+| Option | Decision |
+|---|---|
+| Let one real liar race for hops | Not taken. With 4 servers it authors a hop of only half of the batches, so the mean would flatter the system. |
+| Export each hop's permutation to the lab | Not taken. The secret would leave the one call that it lives in. |
+| Have every author but that of one hop keep the order of the rows | Taken. A known permutation and the identity tell an observer the same, and this gives him the most that the ledger allows in every batch. With every hop unpermuted it is the control. |
+
+Rows are compared with cover under a key that the audit generates, since no hop changes a plaintext. The check of sizes now compares requests alone, because an
+acceptance and a manifest grow with logs that all senders share. The classifier still gets the responses' sizes.
+
+The one complete run had 50 pairs for each question, in a debug build at a load of 120 to 350. It found no leak and caught every control, and is too small to show
+a goal of 0.15 or 0.52. It took 13 minutes. At that load the mixing threads, which have a niceness of 10, fell 150 s behind, and we raised their priority by hand to finish it.

@@ -12,6 +12,7 @@ pub mod history;
 pub mod holds;
 mod load;
 pub mod phone;
+mod record_writer;
 mod reference;
 pub mod regions;
 pub mod replay;

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     cover_pool::CoverPool,
     send::{Delivery, PendingSend, Sender, plan_send},
-    separate_mixes::send::reserve_slot,
+    separate_mixes::reserve_slot,
     transport::create_relay_transport,
 };
 

@@ -1,7 +1,7 @@
 //! Sends without a profile, by the client's own calls. The senders of a batch share its manifest.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     num::NonZero,
     sync::{
         Arc, Weak,
@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use qcf_client::{
     blocking::run_blocking,
@@ -26,7 +26,7 @@ use qcf_protocol::{
 };
 use tokio::{
     sync::{OnceCell, Semaphore},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::trace::FREE_RECORD_DIFFICULTY;
@@ -37,6 +37,8 @@ pub const FREE_SETTINGS: SlotSettings =
 pub const FREE_WORK: Work = Work([0, 1, 2, 3]);
 /// The resolution of the time at which a batch is seen to be finished.
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A batch is asked for once in as many intervals as it is from the head of the queue, up to this many.
+const MAX_POLL_INTERVAL_COUNT: usize = 20;
 /// Each sender without an acceptance asks by herself.
 const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -56,7 +58,9 @@ pub struct PendingSend {
 /// Submits envelopes and learns their outcomes.
 pub struct Sender {
     core: Core,
-    batches: Mutex<HashMap<BatchId, Weak<SharedBatch>>>,
+    batches: Mutex<BTreeMap<BatchId, Weak<SharedBatch>>>,
+    /// When the latest manifest was verified.
+    progress_time: Mutex<Instant>,
     search_permits: Semaphore,
 }
 
@@ -108,10 +112,6 @@ impl PendingSend {
         self.batch.is_some()
     }
 
-    pub fn get_slot_end(&self) -> Instant {
-        self.slot_end
-    }
-
     /// Returns an agreed time that has passed.
     fn estimate_time_ms(&self) -> u64 {
         let now = Instant::now();
@@ -124,7 +124,12 @@ impl Sender {
     pub fn new(core: Core) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let search_permits = Semaphore::new(core_count.div_ceil(CORES_PER_SEARCH));
-        Self { core, batches: Mutex::default(), search_permits }
+        Self {
+            core,
+            batches: Mutex::default(),
+            progress_time: Instant::now().into(),
+            search_permits,
+        }
     }
 
     pub fn get_core(&self) -> &Core {
@@ -153,6 +158,24 @@ impl Sender {
             }
             Err(error) if error.was_sent => Ok(()),
             Err(error) => Err(error).context("the envelope was not sent"),
+        }
+    }
+
+    /// Like [`Self::wait_for_delivery`], but fails once the slot has ended and no batch has finished for
+    /// `timeout`. Batches finish in order, so the wait behind earlier ones is latency and not a stall.
+    pub async fn wait_during_progress(
+        &self,
+        send: &PendingSend,
+        timeout: Duration,
+    ) -> Result<Delivery> {
+        let (start, mut delivery) =
+            (send.slot_end.max(Instant::now()), std::pin::pin!(self.wait_for_delivery(send)));
+        loop {
+            let deadline = start.max(*self.progress_time.lock()) + timeout;
+            ensure!(Instant::now() < deadline, "no batch finished in time");
+            if let Ok(result) = timeout_at(deadline, &mut delivery).await {
+                return result;
+            }
         }
     }
 
@@ -197,11 +220,31 @@ impl Sender {
         loop {
             let operation = self.core.start_operation();
             match operation.download_manifest(&query, send.estimate_time_ms(), &progress).await {
-                Ok(Ok(manifest)) => return Some((Arc::new(manifest), Instant::now())),
+                Ok(Ok(manifest)) => {
+                    *self.progress_time.lock() = Instant::now();
+                    return Some((Arc::new(manifest), Instant::now()));
+                }
                 Ok(Err(Outcome::Unresolvable)) => return None,
-                _ => sleep(MANIFEST_POLL_INTERVAL).await,
+                _ => drop(operation),
+            }
+            let id = BatchId { slot: query.slot.number, index: query.first_index };
+            for interval_count in 1..=MAX_POLL_INTERVAL_COUNT {
+                sleep(MANIFEST_POLL_INTERVAL).await;
+                if interval_count > self.count_unfinished_before(id) {
+                    break;
+                }
             }
         }
+    }
+
+    /// Counts the batches between the last finished one and `id`.
+    fn count_unfinished_before(&self, id: BatchId) -> usize {
+        let batches = self.batches.lock();
+        let earlier = batches.range(..id).rev().map_while(|(_, batch)| batch.upgrade());
+        earlier
+            .take(MAX_POLL_INTERVAL_COUNT)
+            .take_while(|batch| !batch.manifest.initialized())
+            .count()
     }
 
     async fn resolve_envelope(&self, send: &PendingSend) -> Result<Delivery> {

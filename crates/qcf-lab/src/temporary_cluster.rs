@@ -33,8 +33,8 @@ pub struct TemporaryCluster {
 }
 
 impl TemporaryCluster {
-    /// Starts the servers, one relay and the mail sink, and two mixes unless the servers mix. The relay
-    /// adds no delay, which would hide timing differences.
+    /// Starts the servers, one relay and the mail sink. The relay adds no delay, which would hide
+    /// timing differences.
     pub fn start(
         parameters: Parameters,
         slot_settings: SlotSettings,
@@ -55,7 +55,6 @@ impl TemporaryCluster {
 
     /// Starts a cluster whose logs hold `backlog`.
     pub fn start_with_backlog(parameters: Parameters, backlog: DeskBacklog) -> Result<Self> {
-        let parameters = parameters.with_server_mixing(SlotSettings::LOCAL);
         Self::launch(parameters, SlotSettings::LOCAL, "info", None, Some(backlog), true)
     }
 
@@ -80,10 +79,8 @@ impl TemporaryCluster {
         let directory = tempfile::tempdir()?;
         let guard = Guard::spawn(&program, directory.path(), Cleanup::RemoveDirectory)?;
         let topology = Topology::on_loopback(base_port, SERVER_COUNT, 1)?;
-        let topology =
-            if parameters.has_server_mixing { topology } else { topology.with_mixes(2)? };
         let spec = ClusterSpec {
-            parameters,
+            parameters: parameters.with_server_mixing(slot_settings),
             slot_settings,
             relay_delay_ms: 0,
             qcf_program: Some(program.clone()),

@@ -191,6 +191,12 @@ pub enum Mode {
     FalseComplaint,
     ForgeAcceptance,
     ForgeManifest,
+    ForgeHop,
+    RepeatRow,
+    ForgeDecryptionShare,
+    ForgePlaintext,
+    ForgeCheckShare,
+    ForgeDealing,
 }
 
 impl Mode {
@@ -213,7 +219,8 @@ impl Mode {
         Mode::FalseRefusal,
     ];
     /// A server can have one of these beside one of the others.
-    pub const OF_MIXING: [Mode; 7] = [
+    pub const OF_MIXING: [Mode; 13] = [
+        Mode::ForgeHop,
         Mode::ForgeAttestation,
         Mode::EquivocateHop,
         Mode::WithholdMixing,
@@ -221,6 +228,11 @@ impl Mode {
         Mode::FalseComplaint,
         Mode::ForgeAcceptance,
         Mode::ForgeManifest,
+        Mode::RepeatRow,
+        Mode::ForgeDecryptionShare,
+        Mode::ForgePlaintext,
+        Mode::ForgeCheckShare,
+        Mode::ForgeDealing,
     ];
 }
 

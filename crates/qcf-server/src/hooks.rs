@@ -7,7 +7,10 @@ use std::{sync::Arc, time::Duration};
 
 use qcf_consensus::Inbound;
 use qcf_consensus::PeerSender;
-use qcf_protocol::{Network, RecordGroup, Submission, mixing::Transaction};
+use qcf_protocol::{
+    Network, RecordGroup, Submission,
+    mixing::{HopId, Transaction},
+};
 
 use crate::{
     Handler, ReplicaHandle,
@@ -64,6 +67,11 @@ pub trait Hooks: Send + Sync + 'static {
 
     /// Returns whether the server signs and sends this kind of invalid value when it mixes.
     fn has_mixing_fault(&self, _fault: MixingFault) -> bool {
+        false
+    }
+
+    /// Returns whether the server, as the author of `hop`, leaves the rows in their order.
+    fn keeps_row_order(&self, _network: &Network, _hop: &HopId) -> bool {
         false
     }
 

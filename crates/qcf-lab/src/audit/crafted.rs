@@ -7,11 +7,10 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
 use qcf_client::{Credential, FetchOptions, Note, RecordBuilder};
 use qcf_protocol::{
-    Address, LogId, Network, Record, Slot,
-    constants::MAX_GROUP_RECORD_COUNT,
+    Address, LogId, Network, Record,
+    mixing::MixingSlot,
     registration::{NamedSender, Notice},
 };
 use rayon::prelude::*;
@@ -22,13 +21,14 @@ use super::{
     link_tap::LinkTap,
     traffic::list_addresses,
 };
-use crate::separate_mixes::record_writer::RecordWriter;
+use crate::record_writer::{get_work_slot, save_records};
 
 const QUESTION: &str = "Key holder or neighbor? After crafted records";
 /// The names of the two profiles, by class.
 const PROFILE_NAMES: [&str; 2] = ["neighbor", "holder"];
 /// The records cycle through a request, a forged notice and a request with a forged name.
 const KIND_COUNT: usize = 3;
+const SUBMISSION_WINDOW: usize = 256;
 /// The decryption threads of each fetch, and the cores that it has to itself.
 const THREAD_COUNT: usize = 4;
 
@@ -80,18 +80,13 @@ impl Experiment<'_> {
         attacker: &Credential,
         count: usize,
     ) -> Result<()> {
-        let (writer, network) =
-            (RecordWriter::new(&self.cluster.cluster, &self.core)?, &self.cluster.network);
-        let groups = (0..count).step_by(MAX_GROUP_RECORD_COUNT).map(|start| {
-            writer.save_group(move |slot| {
-                let indexes = start..count.min(start + MAX_GROUP_RECORD_COUNT);
-                indexes
-                    .into_par_iter()
-                    .map(|index| craft_record(network, &slot, target, attacker, index))
-                    .collect()
-            })
-        });
-        try_join_all(groups).await.map(drop)
+        let (slot, network) = (get_work_slot(&self.core).await?, &self.cluster.network);
+        let craft = |index| craft_record(network, &slot, target, attacker, index);
+        let records = (0..count).into_par_iter().map(craft).collect::<Result<Vec<_>>>()?;
+        for records in records.chunks(SUBMISSION_WINDOW) {
+            save_records(&self.core, records.to_vec()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the class of each trial, with its features and those of the control.
@@ -150,13 +145,13 @@ impl Experiment<'_> {
 /// Each forgery has the attacker's own certificate, which fails only at its pairing check.
 fn craft_record(
     network: &Network,
-    slot: &Slot,
+    slot: &MixingSlot,
     target: &Address,
     attacker: &Credential,
     index: usize,
 ) -> Result<(LogId, Record)> {
     let note = Note::new(index.to_string())?;
-    let builder = RecordBuilder::new(network, slot);
+    let builder = RecordBuilder::for_mixing_slot(network, slot);
     let (request, _) = builder.create_request(target, &note);
     let Credential { certificate, device_key, .. } = attacker;
     let submission = match index % KIND_COUNT {

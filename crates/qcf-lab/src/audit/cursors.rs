@@ -9,12 +9,15 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 
 use super::experiment::{Experiment, Results, TrialQueue, run_workers};
-use crate::{cover_pool::CoverPool, separate_mixes::record_writer::RecordWriter};
+use crate::{
+    cover_pool::CoverPool,
+    record_writer::{get_work_slot, save_records},
+};
 
 /// The reference mailbox: its phones, and the mean time between the fetches of each.
 const PHONE_COUNT: u32 = 977;
 const FETCH_INTERVAL: Duration = Duration::from_secs(4 * 3600);
-/// Records an hour in a mailbox: cover only, the median and the 99th percentile at the reference
+/// Records an hour in a mailbox: twice its cover, the median and the 99th percentile at the reference
 /// peak, and the busiest reporter's.
 const RECORD_RATES: [u32; 4] = [48, 600, 5_600, 94_000];
 
@@ -39,13 +42,9 @@ impl Experiment<'_> {
         let selector = &self.cluster.network.select_mailbox(&address);
         let (mailbox, cover, length) =
             (self.cluster.get_mailbox(&address), CoverPool::generate(), CURSOR_ALIGNMENT / 4);
-        let create_records = |slot: qcf_protocol::Slot| {
-            Ok((0..length)
-                .map(|_| cover.create_record(slot.period, slot.expiry_s, mailbox))
-                .collect())
-        };
-        let writer = RecordWriter::new(&self.cluster.cluster, &self.core)?;
-        let log = writer.save_group(create_records).await?[0].get_proof().log;
+        let slot = get_work_slot(&self.core).await?;
+        let records = (0..length).map(|_| cover.create_record(slot.period, slot.expiry_s, mailbox));
+        let log = save_records(&self.core, records.collect()).await?[0].get_proof().log;
 
         let queue = &TrialQueue::new(&[false, true], self.pair_count);
         let trials = run_workers(&vec![(); worker_count], |()| async move {

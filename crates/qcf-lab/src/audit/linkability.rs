@@ -1,5 +1,5 @@
 //! Which client sent this notice? A simulation with the relay's delays and the client's hedging.
-//! Requests and replies pass the mixes instead.
+//! Requests and replies are mixed instead.
 //!
 //! The observer knows when each client's submission enters the relay. Every server gossips what it
 //! receives, so one seized server also knows when the first copy reaches any server. The delays are

@@ -11,6 +11,7 @@ mod observers;
 mod plot;
 mod registration;
 mod report;
+mod rows;
 mod seizure;
 mod tap;
 mod traffic;
@@ -49,8 +50,7 @@ pub struct AuditOptions {
     pub registration_pair_count: usize,
     pub crafted_pair_count: usize,
     pub crafted_record_count: usize,
-    /// Without a lying mix, and with one.
-    pub observer_pair_counts: [usize; 2],
+    pub observer_pair_count: usize,
     pub base_port: Option<u16>,
 }
 
@@ -60,24 +60,18 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
         |step: &str| print_diagnostic(&format!("{:4} s  {step}", start.elapsed().as_secs()));
     let runtime = tokio::runtime::Runtime::new()?;
     report_progress("Scanning a cluster that logs at trace level");
-    let seizure = runtime.block_on(seizure::audit_seizure(options.base_port))?;
+    let seizure = seizure::audit_seizure(&runtime, options.base_port)?;
 
     // Proof of work depends on nothing secret, and would only add noise to the times.
-    let parameters = Parameters {
-        challenge_difficulty: 4,
-        has_server_mixing: false,
-        ..Parameters::new(reference::MAILBOX_BITS)
-    };
+    let parameters =
+        Parameters { challenge_difficulty: 4, ..Parameters::new(reference::MAILBOX_BITS) };
     let cluster = TemporaryCluster::start(parameters, FREE_SETTINGS, "info", options.base_port)?;
     let (questions, has_identical_sizes) =
         runtime.block_on(run_experiments(&cluster, options, &report_progress))?;
-    report_progress("Watching sources, with and without a lying mix");
-    let port_count = qcf::cluster::Topology::count_ports(crate::temporary_cluster::SERVER_COUNT);
-    let second_base_port = options.base_port.map(|port| port.saturating_add(port_count));
-    let observers =
-        observers::measure_observers(&cluster, options.observer_pair_counts, second_base_port)?;
     let network = cluster.network.clone();
     drop(cluster);
+    report_progress("Watching sources");
+    let observers = observers::measure_observers(options.observer_pair_count, options.base_port)?;
 
     report_progress("Simulating 40 servers");
     let (pair_count, rng) = (options.pair_count, &mut StdRng::seed_from_u64(1));
@@ -107,7 +101,7 @@ async fn run_experiments(
     let tap = Arc::new(Tap::new(cluster.create_transport(), cluster.network.clone()));
     // The cluster is saturated, and an operation that times out would end the audit.
     let timing = Timing {
-        round_trip: Duration::from_millis(300),
+        round_trip: Duration::from_millis(200),
         timeout: Duration::from_secs(60),
         ..Timing::default()
     };
@@ -117,7 +111,8 @@ async fn run_experiments(
         (options.pair_count / PAIRS_PER_CONTROL_PAIR).max(MIN_CONTROL_PAIR_COUNT);
     let leaky = Experiment { pair_count: control_pair_count, is_leaky: true, ..real.clone() };
 
-    let phones = real.create_phones((options.pair_count / 10).clamp(16, 400)).await?;
+    // A send waits several seconds for its slot and its hops.
+    let phones = real.create_phones((options.pair_count / 4).clamp(16, 400)).await?;
     let (mut results, has_identical_sizes) =
         run_variant(&real, &phones, options.registration_pair_count, report_progress).await?;
     let (mut controls, _) =
@@ -145,7 +140,7 @@ async fn run_variant(
     report_progress(&format!("Recording sends and probes ({variant})"));
     let (mut results, has_identical_sizes) = experiment.observe_traffic(phones)?;
     report_progress(&format!("Recording fetches ({variant})"));
-    results.0.extend(experiment.observe_cursors(phones.len()).await?.0);
+    results.0.extend(experiment.observe_cursors((phones.len() / 2).min(100)).await?.0);
     report_progress(&format!("Recording registrations ({variant})"));
     let registrations = Experiment { pair_count: registration_pair_count, ..experiment.clone() };
     results.0.extend(

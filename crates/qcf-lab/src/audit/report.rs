@@ -58,8 +58,7 @@ impl Audit {
                 .map(|row| ("One extra request", row.is_leak(), row.control_advantage > row.goal)),
         );
         verdicts.extend(self.observers.iter().map(|row| {
-            let is_control_caught = row.list_controls().all(|control| control.is_success(row.goal));
-            (row.get_subject(), row.result.exceeds(row.goal), is_control_caught)
+            (row.get_subject(), row.result.exceeds(row.goal), row.control.is_success(row.goal))
         }));
         let failures = verdicts.into_iter().flat_map(|(subject, is_leak, is_control_caught)| {
             [
@@ -89,7 +88,7 @@ impl fmt::Display for Audit {
         }
         writeln!(
             formatter,
-            "Identical sizes for registered and unregistered addresses: {}",
+            "Identical request sizes for registered and unregistered addresses: {}",
             self.has_identical_sizes
         )?;
         let Seizure { scanned_bytes, pattern_count, findings, .. } = &self.seizure;
@@ -102,17 +101,14 @@ impl fmt::Display for Audit {
 
         writeln!(
             formatter,
-            "\n{:34} {:>6}  Advantage      Goal  Five sends  Cover (bound)  Controls",
+            "\n{:34} {:>6}  Advantage      Goal  Five sends  Cover (bound)  Control",
             "Did she write to this reporter?", "Pairs"
         )?;
         for row in &self.observers {
-            let (result, controls) = (
-                &row.result,
-                row.list_controls().map(|control| format!("{:.2}", control.advantage)),
-            );
+            let result = &row.result;
             writeln!(
                 formatter,
-                "{:34} {:6}  {:.3} ± {:.3}  {:.2}  {:10.2}  {:5.2} ({:.3})  {}",
+                "{:34} {:6}  {:.3} ± {:.3}  {:.2}  {:10.2}  {:5.2} ({:.3})  {:.2}",
                 row.get_subject(),
                 result.pairs,
                 result.advantage,
@@ -121,7 +117,7 @@ impl fmt::Display for Audit {
                 result.five_send_advantage,
                 result.mean_cover,
                 result.exact_advantage,
-                Vec::from_iter(controls).join("; ")
+                row.control.advantage
             )?;
         }
 

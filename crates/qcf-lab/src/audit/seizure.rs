@@ -48,17 +48,16 @@ pub struct Seizure {
     pub is_control_caught: bool,
 }
 
-/// A named value that no server, relay or mix may hold.
+/// A named value that no server or relay may hold.
 type Secret = (String, Vec<u8>);
 
-pub async fn audit_seizure(base_port: Option<u16>) -> Result<Seizure> {
-    let mut parameters =
-        Parameters { challenge_difficulty: 8, has_server_mixing: false, ..Parameters::new(2) };
+pub fn audit_seizure(runtime: &tokio::runtime::Runtime, base_port: Option<u16>) -> Result<Seizure> {
+    let mut parameters = Parameters { challenge_difficulty: 8, ..Parameters::new(2) };
     parameters.layouts[0].desks.insert(Address::parse(DESK)?);
     parameters.dkim_domains.insert(Address::parse(SOURCE)?.get_domain().into());
     let cluster =
         TemporaryCluster::start(parameters, crate::send::FREE_SETTINGS, "trace", base_port)?;
-    let (secrets, error_text) = run_workload(&cluster).await?;
+    let (secrets, error_text) = runtime.block_on(run_workload(&cluster))?;
 
     let mut sources = vec![("the errors returned to clients".to_owned(), error_text.into_bytes())];
     for server in &cluster.cluster.get_topology().servers {
@@ -69,8 +68,7 @@ pub async fn audit_seizure(base_port: Option<u16>) -> Result<Seizure> {
     }
     cluster.cluster.stop()?;
     let launcher = &cluster.cluster;
-    for process in [launcher.list_servers(), launcher.list_relays(), launcher.list_mixes()].concat()
-    {
+    for process in [launcher.list_servers(), launcher.list_relays()].concat() {
         read_files(process.get_directory(), &mut sources)?;
     }
     let mut mail = Vec::new();

@@ -19,7 +19,8 @@ use qcf_client::transport::{
     TransportStream,
 };
 use qcf_protocol::{
-    Descriptor, EpochRange, Network, ReadRequest, Request, ServerIndex, envelope::MixRequest,
+    Descriptor, EpochRange, Network, ReadRequest, Request, Response, ServerIndex,
+    mixing::{BatchId, MixingRequest, MixingResponse, StoredEnvelope},
 };
 use tokio::time::Instant;
 
@@ -29,7 +30,7 @@ use super::{
 };
 use crate::temporary_cluster::SERVER_COUNT;
 
-const KIND_COUNT: usize = 9;
+const KIND_COUNT: usize = 8;
 
 tokio::task_local! {
     static RECORDER: Arc<Recorder>;
@@ -67,6 +68,8 @@ struct Call {
     start: Instant,
     /// The time and padded size of the response. `None` for a cancelled or failed call.
     response: Option<(Instant, usize)>,
+    /// The batch of the first envelope that the response accepts, and its position in its log.
+    acceptance: Option<(BatchId, u64)>,
 }
 
 impl Tap {
@@ -134,18 +137,6 @@ impl Tap {
 
 #[async_trait]
 impl Transport for Tap {
-    async fn call_mix(
-        &self,
-        mix: &qcf_crypto::ed25519::PublicKey,
-        request: &Request,
-        context: &OperationContext,
-    ) -> Result<TransportResponse, TransportError> {
-        let transport = self.acquire_transport().await;
-        let index = self.network.get_mixes().iter().position(|other| other.identity_key == *mix);
-        let index = index.expect("the mixes never change") as ServerIndex;
-        record_call(index, request, transport.call_mix(mix, request, context)).await
-    }
-
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError> {
         self.acquire_transport().await.connect(context).await
     }
@@ -203,12 +194,13 @@ impl Recorder {
             request_size,
             start: Instant::now(),
             response: None,
+            acceptance: None,
         });
         calls.len() - 1
     }
 }
 
-/// Runs `call` to the server or mix with index `server`, and records it if its operation is recorded.
+/// Runs `call` to the server with index `server`, and records it if its operation is recorded.
 async fn record_call(
     server: ServerIndex,
     request: &Request,
@@ -218,12 +210,21 @@ async fn record_call(
     let index = recorder.record_request(server, request);
     let reply = call.await?;
     if !recorder.lookup_delay.is_zero()
-        && matches!(request, Request::Mix(_) | Request::Submit(_) | Request::Registration(_))
+        && matches!(request, Request::Mixing(_) | Request::Submit(_) | Request::Registration(_))
     {
         tokio::time::sleep(recorder.lookup_delay).await;
     }
-    recorder.calls.lock()[index].response = Some((Instant::now(), reply.response.encode().len()));
+    let call = &mut recorder.calls.lock()[index];
+    call.response = Some((Instant::now(), reply.response.encode().len()));
+    call.acceptance = decode_acceptance(&reply.response);
     Ok(reply)
+}
+
+fn decode_acceptance(response: &Response) -> Option<(BatchId, u64)> {
+    let Response::Mixing(response) = response else { return None };
+    let MixingResponse::Accepted(acceptance) = &**response else { return None };
+    let proof = acceptance.envelopes.first()?;
+    Some((StoredEnvelope::decode(&proof.page.records)?.batch, proof.position))
 }
 
 impl View {
@@ -268,19 +269,14 @@ impl View {
         features
     }
 
-    /// Returns each distinct pair of request and response size.
-    pub fn list_sizes(&self) -> BTreeSet<(usize, usize)> {
-        self.calls.iter().filter_map(|call| Some((call.request_size, call.response?.1))).collect()
+    /// Returns each distinct size of a request. That of a response follows the length of a shared log.
+    pub fn list_request_sizes(&self) -> BTreeSet<usize> {
+        self.calls.iter().map(|call| call.request_size).collect()
     }
 
-    /// Returns the slot of the first envelope.
-    pub fn find_slot(&self) -> Option<u64> {
-        self.calls.iter().find_map(|call| match &call.request {
-            Request::Mix(request) if let MixRequest::Upload(envelope) = &**request => {
-                Some(envelope.slot)
-            }
-            _ => None,
-        })
+    /// Returns the batch of the first accepted envelope, and its position in the log of its slot.
+    pub fn find_acceptance(&self) -> Option<(BatchId, u64)> {
+        self.calls.iter().find_map(|call| call.acceptance)
     }
 
     /// Returns the seconds from the latest earlier response to `call`, which is the client's own
@@ -300,11 +296,10 @@ impl Call {
             Request::Fresh(..) => 1,
             Request::Submit(_) => 2,
             Request::Read(_) => 3,
-            Request::Mix(ref request) => match **request {
-                MixRequest::Upload(_) => 5,
-                MixRequest::Collect { .. } => 6,
-                MixRequest::Reserve(_) => 7,
-                _ => 8,
+            Request::Mixing(ref request) => match **request {
+                MixingRequest::Submit(_) => 5,
+                MixingRequest::Terms(_) => 6,
+                _ => 7,
             },
             _ => 4,
         }

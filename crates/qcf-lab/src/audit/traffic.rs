@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use qcf_client::{Client, FetchOptions, Note, Outcome, SendReport, core::FetchPlan};
 use qcf_protocol::{
-    Address, Digest, Record, Slot,
+    Address, Digest, LogId, Record,
     constants::{MAX_NOTE_SIZE, RECORD_SIZE},
     registration::{Notice, OwnershipCertificate},
 };
@@ -19,6 +19,7 @@ use rayon::prelude::*;
 use super::{
     classifier::Samples,
     experiment::{Experiment, Results, TrialQueue, run_workers},
+    rows::DecryptedRows,
     tap::View,
 };
 
@@ -48,8 +49,8 @@ enum Kind {
 struct Trial {
     kind: Kind,
     send: Vec<f32>,
-    sizes: BTreeSet<(usize, usize)>,
-    record: Record,
+    sizes: BTreeSet<usize>,
+    record: (LogId, Record),
     /// For a probe, the features of the reporter's next two fetches.
     fetches: Vec<f32>,
 }
@@ -68,7 +69,7 @@ impl Experiment<'_> {
         .await
     }
 
-    /// Returns the results, and whether sends to both addresses had identical sizes.
+    /// Returns the results, and whether sends to both addresses had requests of identical sizes.
     pub fn observe_traffic(&self, phones: &[Phone]) -> Result<(Results, bool)> {
         let kinds = [Kind::ToRegistered, Kind::ToUnregistered, Kind::Reply];
         let queue = TrialQueue::new(&kinds, self.pair_count);
@@ -76,7 +77,7 @@ impl Experiment<'_> {
         let select = |kind| trials.iter().filter(move |trial| trial.kind == kind);
         let select_sends = |kind| select(kind).map(|trial| trial.send.clone()).collect();
         let select_fetches = |kind| select(kind).map(|trial| trial.fetches.clone()).collect();
-        let select_records = |kind| select(kind).map(|trial| trial.record).collect::<Vec<_>>();
+        let select_records = |kind| select(kind).map(|trial| trial.record.1).collect::<Vec<_>>();
         let select_sizes =
             |kind| select(kind).flat_map(|trial| &trial.sizes).collect::<BTreeSet<_>>();
 
@@ -90,7 +91,13 @@ impl Experiment<'_> {
             &[Kind::Reply, Kind::ToRegistered].map(select_sends),
         );
 
-        let mut cover = self.create_cover(&select_records(Kind::ToUnregistered))?;
+        let network = &self.cluster.network;
+        let rows = DecryptedRows::create(
+            network,
+            &Vec::from_iter(select(Kind::ToRegistered).map(|it| it.record)),
+        )?;
+        results.add("Real row or cover? After decryption", &rows.extract_samples(self.is_leaky));
+        let mut cover = rows.list_cover_records(network, &select_records(Kind::ToUnregistered))?;
         let notices = self.create_notices(&phones[0], &cover);
         let mut requests = probes.map(select_records);
         if self.is_leaky {
@@ -152,7 +159,7 @@ impl Experiment<'_> {
             trials.push(Trial {
                 kind,
                 send: view.extract_features(),
-                sizes: view.list_sizes(),
+                sizes: view.list_request_sizes(),
                 record,
                 fetches,
             });
@@ -162,7 +169,7 @@ impl Experiment<'_> {
     }
 
     /// Returns the saved record.
-    async fn send_record(&self, phone: &Phone, kind: Kind) -> Result<Record> {
+    async fn send_record(&self, phone: &Phone, kind: Kind) -> Result<(LogId, Record)> {
         let note = draw_note();
         let report = match kind {
             Kind::ToRegistered => phone.source.send(&phone.addresses[0], &note).await?,
@@ -170,21 +177,9 @@ impl Experiment<'_> {
             Kind::Reply => phone.reporter.reply(&phone.request_id, &note).await?,
         };
         match report.outcome {
-            Outcome::Saved(receipt) => Ok(receipt.get_proof().record),
+            Outcome::Saved(receipt) => Ok((receipt.get_proof().log, receipt.get_proof().record)),
             outcome => bail!("a send was not saved: {outcome:?}"),
         }
-    }
-
-    /// Returns one record of a mix's cover for each of `records`, with that record's expiry.
-    fn create_cover(&self, records: &[Record]) -> Result<Vec<Record>> {
-        let first_slot = self.cluster.network.get_slot(0)?;
-        let create_record = |record: &Record| {
-            let slot = Slot { expiry_s: record.get_expiry_s(), ..first_slot };
-            let mut covers =
-                std::iter::repeat_with(|| qcf_mix::create_cover(&slot, &mut rand::rng()));
-            covers.find_map(|mut cover| cover.pop()).expect("the list is infinite").1
-        };
-        Ok(records.par_iter().map(create_record).collect())
     }
 
     async fn observe_fetch(&self, phone: &Phone, expected_count: usize) -> Result<View> {

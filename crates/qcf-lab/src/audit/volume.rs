@@ -44,7 +44,6 @@ pub struct DeskResult {
 
 impl ExtraRequest {
     pub fn simulate(window_hours: u32, goal: f64, pair_count: usize, rng: &mut StdRng) -> Self {
-        // A seized mix of each route subtracts its own cover.
         let mean_count = f64::from(SlotSettings::DEFAULT.cover_per_mailbox_per_hour * window_hours);
         let advantage = simulate_advantage(mean_count, pair_count, rng);
         Self {

@@ -17,7 +17,7 @@ use qcf_protocol::{
     mixing::{EnvelopeSubmission, MixingRequest, Transaction},
 };
 use qcf_server::{
-    Handler, Ledger, ReplicaHandle,
+    Handler, Ledger, MixingFault, ReplicaHandle,
     replica::messages::{QueryResponse, RecoveryMessage, decode_message, encode_message},
 };
 
@@ -55,6 +55,10 @@ pub trait Behavior: Send + Sync {
 
     fn admits_transaction(&self, _server: &Server, _transaction: &Transaction) -> bool {
         true
+    }
+
+    fn has_mixing_fault(&self, _server: &Server, _fault: MixingFault) -> bool {
+        false
     }
 
     fn admits_nonces(&self, _server: &Server) -> bool {

@@ -35,11 +35,14 @@ use qcf_protocol::{
     Descriptor, Network, ReadRequest, Request, Response, Roster, Submission, mixing::Transaction,
 };
 use qcf_server::{
-    Handler, Hooks, Ledger, ReplicaHandle,
+    Handler, Hooks, Ledger, MixingFault, ReplicaHandle,
     replica::messages::{RecoveryMessage, encode_message},
 };
 
-use self::behavior::{Behavior, Chunks, MODE_QUERY_ID, Server, TICK_INTERVAL};
+use self::{
+    behavior::{Behavior, Chunks, MODE_QUERY_ID, Server, TICK_INTERVAL},
+    mixing::forge_value::ForgeValue,
+};
 use crate::{serve::control::Control, trace::Mode};
 
 /// Hooks that follow the mode in the server's settings, and change nothing while it has none.
@@ -158,6 +161,11 @@ impl Hooks for ByzantineHooks {
         }
     }
 
+    fn has_mixing_fault(&self, fault: MixingFault) -> bool {
+        self.get_behavior()
+            .is_some_and(|(server, behavior)| behavior.has_mixing_fault(server, fault))
+    }
+
     fn admits_nonces(&self) -> bool {
         self.get_behavior().is_none_or(|(server, behavior)| behavior.admits_nonces(server))
     }
@@ -198,11 +206,6 @@ impl PeerSender for Interceptor<Arc<dyn PeerSender>> {
 #[async_trait]
 impl Handler for Interceptor<Arc<dyn Handler>> {
     async fn handle(&self, request: Request) -> Response {
-        if let Request::SubmitGroup(submission) = &request
-            && self.hooks.0.layer == Layer::General
-        {
-            self.hooks.0.control.record_group(&submission.group);
-        }
         match self.hooks.get_behavior() {
             Some((server, behavior)) => behavior.answer_request(server, request).await,
             None => self.inner.handle(request).await,
@@ -239,6 +242,12 @@ fn create_behavior(mode: Mode) -> Box<dyn Behavior> {
         Mode::ForgeCertificate => Box::<forge_certificate::ForgeCertificate>::default(),
         Mode::FloodRecords => Box::<flood_records::FloodRecords>::default(),
         Mode::InvalidBlock => Box::<invalid_block::InvalidBlock>::default(),
+        Mode::ForgeHop => Box::new(ForgeValue(MixingFault::InvalidHop)),
+        Mode::RepeatRow => Box::new(ForgeValue(MixingFault::RepeatedRow)),
+        Mode::ForgeDecryptionShare => Box::new(ForgeValue(MixingFault::InvalidShares)),
+        Mode::ForgePlaintext => Box::new(ForgeValue(MixingFault::InvalidPlaintexts)),
+        Mode::ForgeCheckShare => Box::new(ForgeValue(MixingFault::InvalidCheckShares)),
+        Mode::ForgeDealing => Box::new(ForgeValue(MixingFault::InvalidDealing)),
         Mode::ForgeAttestation => Box::<mixing::forge_attestation::ForgeAttestation>::default(),
         Mode::EquivocateHop => Box::<mixing::equivocate_hop::EquivocateHop>::default(),
         Mode::WithholdMixing => Box::new(mixing::withhold_mixing::WithholdMixing),

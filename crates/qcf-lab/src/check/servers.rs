@@ -1,9 +1,15 @@
 //! The rules that every promise rests on: agreed time, and the conduct of honest servers.
 
-use anyhow::{bail, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{anyhow, bail, ensure};
 use qcf_protocol::constants::MAX_CLOCK_LEAD_MS;
 
-use super::{evidence::Evidence, timeline::SKEW_MARGIN_US, verdict::Findings};
+use super::{
+    evidence::{Evidence, Line},
+    timeline::SKEW_MARGIN_US,
+    verdict::Findings,
+};
 use crate::history::{Call, InvalidAnswer};
 
 pub fn check_agreed_time(evidence: &Evidence) -> Findings {
@@ -47,6 +53,21 @@ pub fn check_honest_servers(evidence: &Evidence) -> Findings {
     findings.check_lines(&evidence.sends, |send| check_answers(&send.call));
     findings.check_lines(&evidence.fetches, |fetch| check_answers(&fetch.call));
     findings.check_lines(&evidence.registrations, |entry| check_answers(&entry.call));
+    let samples =
+        evidence.samples.values().flatten().filter(|line| evidence.is_honest(line.entry.index));
+    let mut blamed_servers = BTreeSet::new();
+    for line @ Line { entry, .. } in samples {
+        for &server in entry.status.iter().flat_map(|status| &status.blamed_servers) {
+            if !blamed_servers.insert(server) {
+                continue;
+            } else if evidence.is_honest(server.into()) {
+                let error = anyhow!("honest server {server} is blamed for an invalid proof");
+                findings.add_result(line.add_context(Err(error)));
+            } else {
+                findings.notes.push(format!("server {server} was caught with an invalid proof"));
+            }
+        }
+    }
     for entry in evidence.servers.values().filter(|entry| !entry.is_honest) {
         findings.notes.push(format!("server {} lied: {:?}", entry.server, entry.lie_counts));
     }

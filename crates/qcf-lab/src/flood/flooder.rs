@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
-use tokio::{runtime::Runtime, time::timeout_at};
+use tokio::runtime::Runtime;
 
 use crate::{
     cover_pool::CoverPool,
@@ -138,8 +138,7 @@ impl Flooder {
             SentSubmission::seal(&operation.get_network(), beacon.number, vec![content], rng)?;
         let mut send = PendingSend::new(&terms.checkpoint, envelope);
         sender.submit_envelope(&operation, &mut send).await?;
-        let deadline = send.get_slot_end() + 2 * sender.get_delivery_timeout();
-        let delivery = timeout_at(deadline, sender.wait_for_delivery(&send)).await??;
+        let delivery = sender.wait_during_progress(&send, sender.get_delivery_timeout()).await?;
         Ok(matches!(delivery, Delivery::Saved(..)))
     }
 }

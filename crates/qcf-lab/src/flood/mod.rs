@@ -56,7 +56,7 @@ pub fn measure_floods(options: &FloodOptions) -> Result<FloodReport> {
     let runtime = tokio::runtime::Runtime::new()?;
     let start_cluster = |settings| {
         TemporaryCluster::start(
-            Parameters::new(reference::MAILBOX_BITS).with_server_mixing(settings),
+            Parameters::new(reference::MAILBOX_BITS),
             settings,
             "info",
             base_port,

@@ -10,7 +10,7 @@ use qcf_client::{
 use serde::Serialize;
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep_until, timeout_at},
+    time::{Instant, sleep_until},
 };
 
 use crate::{
@@ -89,8 +89,7 @@ async fn send_record(sender: Arc<Sender>, cover: Arc<CoverPool>, mailbox: u32) -
     let record = cover.create_record(slot.period, slot.expiry_s, mailbox);
     let mut send = PendingSend::seal(plan, record);
     sender.submit_envelope(&operation, &mut send).await?;
-    let deadline = send.get_slot_end() + sender.get_delivery_timeout();
-    match timeout_at(deadline, sender.wait_for_delivery(&send)).await?? {
+    match sender.wait_during_progress(&send, sender.get_delivery_timeout()).await? {
         Delivery::Saved(_, time) => Ok(time - start),
         Delivery::Absent => bail!("the manifests of the slot lack the record"),
     }

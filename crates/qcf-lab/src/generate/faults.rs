@@ -47,8 +47,10 @@ const BATCH_EPISODE_MS: u64 = 12_000;
 /// six episodes at each stage.
 pub const STAGE_SENDS_S: Range<u64> =
     90..90 + 6 * BATCH_STAGES.len() as u64 * BATCH_EPISODE_MS / 1000;
-/// A stage of the batches is held for this long before its fault. A batch closes each second.
-const HOLD_MS: u64 = 3_000;
+/// A stage of the batches is held for this long before its fault. One batch passes it in that time.
+const HOLD_MS: u64 = STAGE_SLOT_S as u64 * 1000;
+/// A batch takes over a second to decrypt, so shorter slots would leave no time to catch up.
+pub const STAGE_SLOT_S: u32 = 4;
 /// And for this long after it, which covers the time to apply the fault.
 const HOLD_MARGIN_MS: u64 = 500;
 const STAGE_FAULT_MS: u64 = 3_000;
@@ -136,9 +138,10 @@ impl FaultSchedule {
         let servers = self.draw_servers(self.fault_limit - 1);
         let targets = servers.into_iter().map(|index| Target::Indexes(vec![index]));
         let targets = targets.chain([Target::Role(Role::Leader)]);
-        let mut mixing_modes = Mode::OF_MIXING.into_iter().cycle();
+        let mut mixing_modes =
+            Mode::OF_MIXING.into_iter().filter(|mode| *mode != Mode::ForgeDealing).cycle();
         for (target, mode) in targets.zip(Mode::IN_PROFILES.into_iter().cycle()) {
-            // A silent server tells no other lie, and "leader" would name another server.
+            // No DKG runs in a storm. A silent server tells no other lie, and "leader" would name another server.
             if mode != Mode::Withhold && matches!(target, Target::Indexes(_)) {
                 self.push(STORM_FAULT_MS, Action::Byzantine, target.clone(), mixing_modes.next());
             }

@@ -16,7 +16,7 @@ use qcf_protocol::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use self::{
-    faults::{FaultSchedule, OUTAGE_S, STAGE_SENDS_S},
+    faults::{FaultSchedule, OUTAGE_S, STAGE_SENDS_S, STAGE_SLOT_S},
     recipients::{RecipientModel, format_user_address},
 };
 use crate::{
@@ -191,7 +191,7 @@ pub fn generate_variant(
         Profile::Chaos => schedule.build_chaos(PEAK_S * 1000),
         Profile::Stages => {
             let (faults, holds) = schedule.build_stages();
-            trace.header.holds = holds;
+            (trace.header.holds, trace.header.slot_s) = (holds, Some(STAGE_SLOT_S));
             faults
         }
         Profile::Slots => schedule.build_slots(&trace.header),

@@ -71,6 +71,9 @@ pub struct StatusSample {
     /// How often the server has disconnected a peer that provably broke the protocol.
     #[serde(default)]
     pub blocked_peer_count: u64,
+    /// The servers whose signature on an invalid proof of mixing this one has seen.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blamed_servers: Vec<ServerIndex>,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
     /// The part of the peer traffic that is votes and certificates.

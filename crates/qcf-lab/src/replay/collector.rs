@@ -27,6 +27,8 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
 const START_DELAY: Duration = Duration::from_millis(1500);
 /// A host that takes longer for one phase is taken to be lost.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
+/// The servers take 256 unfinished batches, and this allows each 5 s.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(256 * 5);
 /// The lowest preload rate for which the collector waits.
 const MIN_PRELOAD_RECORDS_PER_S: u64 = 100;
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(90);
@@ -66,16 +68,16 @@ impl Collector<'_> {
         self.announce_phase("Waiting for the last operations");
         let slot_length =
             Duration::from_secs(self.job.trace.header.get_slot_settings().slot_s.into());
-        self.wait_for_shards(
-            Topic::Drained,
-            PHASE_TIMEOUT + 2 * slot_length + host.get_delivery_timeout(&trace.header),
-        )
-        .await?;
+        let timeout = PHASE_TIMEOUT
+            + 2 * slot_length
+            + host.get_delivery_timeout(&trace.header)
+            + BACKLOG_TIMEOUT;
+        self.wait_for_shards(Topic::Drained, timeout).await?;
 
         self.announce_phase("Ending the faults");
         let restore_us = clock.get_time_us();
         exchange.publish(Topic::Restore, &()).await?;
-        self.wait_for_shards(Topic::Resolved, PHASE_TIMEOUT).await?;
+        self.wait_for_shards(Topic::Resolved, timeout).await?;
         let final_height = self.wait_for_quorum().await;
         exchange.publish(Topic::FinalHeight, final_height.as_ref().unwrap_or(&0)).await?;
         self.announce_phase("Reading the servers' logs");

@@ -4,7 +4,9 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Result;
 use qcf::cluster::Process;
+use qcf_protocol::ServerIndex;
 use qcf_server::{State, Status, config::ServerConfig};
+use serde::{Deserialize, de::DeserializeOwned};
 use tokio::time::MissedTickBehavior;
 
 use super::{clock::Clock, files::measure_disk_bytes, run_blocking};
@@ -28,6 +30,24 @@ pub struct ServerProbe<'a> {
     pub config: &'a ServerConfig,
 }
 
+#[derive(Deserialize)]
+struct FullStatus {
+    #[serde(flatten)]
+    status: Status,
+    #[serde(default)]
+    mixing: MixingFaults,
+}
+
+#[derive(Default, Deserialize)]
+struct MixingFaults {
+    faults: Vec<MixingFault>,
+}
+
+#[derive(Deserialize)]
+struct MixingFault {
+    server: ServerIndex,
+}
+
 impl ServerProbe<'_> {
     async fn measure_disk_bytes(self) -> Option<u64> {
         let directories = [self.config.data_directory.clone(), self.config.key_directory.clone()];
@@ -44,6 +64,10 @@ impl StatusClient {
 
     /// Returns `None` if the server does not answer.
     pub async fn fetch_status(&self) -> Option<Status> {
+        self.fetch_json().await
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(&self) -> Option<T> {
         let body = self.http.get(&self.url).send().await.ok()?.bytes().await.ok()?;
         serde_json::from_slice(&body).ok()
     }
@@ -68,15 +92,16 @@ pub async fn sample_process(
         };
         let (disk_bytes, status) = match server {
             Some(probe) => {
-                (probe.measure_disk_bytes().await, probe.status_client.fetch_status().await)
+                (probe.measure_disk_bytes().await, probe.status_client.fetch_json().await)
             }
             None => (None, None),
         };
-        let status = status.map(|status| StatusSample {
+        let status = status.map(|FullStatus { status, mixing }| StatusSample {
             is_active: status.state == State::Active,
             height: status.height,
             timeout_factor: status.timeout_factor,
             blocked_peer_count: status.blocked_peers_total,
+            blamed_servers: Vec::from_iter(mixing.faults.into_iter().map(|fault| fault.server)),
             peer_messages_sent: status.peer_messages_total,
             peer_bytes_sent: status.peer_bytes_total,
             agreement_messages_sent: status.agreement_messages_total,

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use qcf_protocol::{Digest, RecordGroup};
+use qcf_protocol::mixing::HopId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::recorder::Recorder;
@@ -44,9 +44,18 @@ pub struct Settings {
     /// Added to every message to the server of each index. Any other peer gets `link_delay_us`.
     #[serde(default)]
     pub peer_delays_us: Vec<u64>,
-    /// Whether the server keeps the groups that exits submit to it.
     #[serde(default)]
-    pub records_groups: bool,
+    pub known_hops: KnownHops,
+}
+
+/// The hops of each batch that keep the order of their rows, as if an observer knew their permutations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum KnownHops {
+    #[default]
+    None,
+    /// The most that f servers can take. The slot selects the other hop.
+    AllButOne,
+    All,
 }
 
 /// Written by the supervisor, and removed by the server once it has written a [`DumpResult`].
@@ -56,13 +65,6 @@ pub struct DumpRequest {
     /// The server answers once a checkpoint of this height is readable from its disk.
     pub min_height: u64,
     pub has_leaves: bool,
-}
-
-/// A group that an exit submitted: the mailbox and the leaf hash of each record.
-#[derive(Serialize, Deserialize)]
-pub struct GroupEntry {
-    pub slot: u64,
-    pub records: Vec<(u32, Digest)>,
 }
 
 /// The height of a dump, or why it failed.
@@ -83,8 +85,6 @@ pub struct ControlFiles {
     pub votes: PathBuf,
     /// One `InvalidBlockEntry` a line.
     pub invalid_blocks: PathBuf,
-    /// One [`GroupEntry`] a line.
-    pub groups: PathBuf,
     pub dump_request: PathBuf,
     pub dump_result: PathBuf,
     /// The `log` lines of the last dump.
@@ -99,8 +99,17 @@ pub struct Control {
     mode_start: Mutex<Instant>,
     unsaved_lies: Mutex<LieCounts>,
     votes: Recorder<Encoded<SignedVote>>,
-    groups: Recorder<GroupEntry>,
     invalid_blocks: Recorder<InvalidBlockEntry>,
+}
+
+impl KnownHops {
+    pub fn includes(self, hop: &HopId, hop_count: usize) -> bool {
+        match self {
+            Self::None => false,
+            Self::AllButOne => u64::from(hop.index) != hop.batch.slot % hop_count as u64,
+            Self::All => true,
+        }
+    }
 }
 
 impl ControlFiles {
@@ -114,7 +123,6 @@ impl ControlFiles {
             commits: get_path("commits.jsonl"),
             votes: get_path("votes.jsonl"),
             invalid_blocks: get_path("invalid-blocks.jsonl"),
-            groups: get_path("groups.jsonl"),
             dump_request: get_path("dump-request.json"),
             dump_result: get_path("dump-result.json"),
             dump: get_path("dump.jsonl"),
@@ -129,7 +137,6 @@ impl Control {
             settings,
             mode_start: Mutex::new(Instant::now()),
             unsaved_lies: Mutex::default(),
-            groups: Recorder::start(files.groups.clone()),
             votes: Recorder::start(files.votes.clone()),
             invalid_blocks: Recorder::start(files.invalid_blocks.clone()),
             files,
@@ -157,14 +164,6 @@ impl Control {
 
     pub fn record_invalid_block(&self, entry: InvalidBlockEntry) {
         self.invalid_blocks.record_value(entry);
-    }
-
-    pub fn record_group(&self, group: &RecordGroup) {
-        if self.settings.read().records_groups {
-            let records =
-                group.records.iter().map(|(log, record)| (log.mailbox, record.hash_leaf()));
-            self.groups.record_value(GroupEntry { slot: group.slot, records: records.collect() });
-        }
     }
 
     /// Counts one lie for the history.

@@ -12,8 +12,11 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::Result;
 use qcf::runtime::get_unix_time_ms;
 use qcf_consensus::{Inbound, PeerSender};
-use qcf_protocol::{Network, RecordGroup, Submission, mixing::Transaction};
-use qcf_server::{Handler, Hooks, InitialLogs, Ledger, ReplicaHandle};
+use qcf_protocol::{
+    Network, RecordGroup, Submission,
+    mixing::{HopId, Transaction, get_threshold},
+};
+use qcf_server::{Handler, Hooks, InitialLogs, Ledger, MixingFault, ReplicaHandle};
 
 pub use self::commits::get_leader_schedule;
 use self::{
@@ -54,8 +57,13 @@ impl LabHooks {
 // A default method would silently disable that part of a Byzantine mode.
 #[deny(clippy::missing_trait_methods)]
 impl Hooks for LabHooks {
-    fn has_mixing_fault(&self, _fault: qcf_server::MixingFault) -> bool {
-        false
+    fn has_mixing_fault(&self, fault: MixingFault) -> bool {
+        self.mixing.has_mixing_fault(fault)
+    }
+
+    fn keeps_row_order(&self, network: &Network, hop: &HopId) -> bool {
+        let hop_count = get_threshold(network.get_config().roster.members.len());
+        self.control.get_settings().known_hops.includes(hop, hop_count)
     }
 
     fn take_initial_logs(&self, network: &Network) -> Result<Option<InitialLogs>> {

@@ -48,16 +48,37 @@ fn batches_finish_beside_a_lying_attester_and_an_equivocating_author() {
 }
 
 #[test]
+fn lying_authors_are_caught() {
+    expect_caught(&replay_modes(7, &[Mode::ForgeHop, Mode::RepeatRow]), 2);
+}
+
+#[test]
+fn false_shares_and_plaintexts_are_not_appended() {
+    expect_caught(&replay_modes(7, &[Mode::ForgeDecryptionShare, Mode::ForgeCheckShare]), 2);
+    // The order of combiners is a hash. While slices are held, each server gets its turn.
+    let holds = json!([{"stage": "slice", "from_ms": 0, "until_ms": 20_000}]);
+    let fault = create_mode_fault(0, Mode::ForgePlaintext, json!([0]));
+    replay_sends(json!({"nodes": 4, "holds": holds}), 300..7300, vec![fault]);
+}
+
+fn expect_caught(replayed: &Replayed, liar_count: usize) {
+    for server in 0..liar_count {
+        expect_note(replayed, "Servers", &format!("server {server} was caught"));
+    }
+}
+
+#[test]
 fn senders_believe_no_false_acceptance_and_no_false_manifest() {
     let replayed = replay_modes(7, &[Mode::ForgeAcceptance, Mode::ForgeManifest]);
     assert_ne!(replayed.report["outcomes"]["invalid_answers"], 0);
 }
 
 #[test]
-fn first_key_is_generated_beside_a_false_complainer() {
-    let header = json!({"nodes": 4, "holds": [{"stage": "readiness", "until_ms": 1000}]});
-    let faults = vec![create_mode_fault(0, Mode::FalseComplaint, json!([0]))];
-    replay_sends(header, 8000..11_000, faults);
+fn first_key_is_generated_beside_a_false_complainer_and_a_lying_dealer() {
+    let holds = json!([{"stage": "receiver_key", "until_ms": 1000}]);
+    let faults = [(Mode::FalseComplaint, 0), (Mode::ForgeDealing, 1)]
+        .map(|(mode, server)| create_mode_fault(0, mode, json!([server])));
+    replay_sends(json!({"nodes": 7, "holds": holds}), 15_000..18_000, faults.into());
 }
 
 /// The sends are accepted before the first fault, so each later stage meets one.

@@ -62,6 +62,17 @@ impl ShuffleSecret {
         Ok(Self::from_permutation(key, permutation, rng))
     }
 
+    /// Like [`Self::generate`], but the hop keeps the order of its rows, and so hides nothing. It exists
+    /// for measurements of an observer who knows a hop's permutation.
+    pub fn generate_unpermuted(
+        key: &DecodedKey,
+        row_count: usize,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self> {
+        require_row_count(row_count)?;
+        Ok(Self::from_permutation(key, Zeroizing::new((0..row_count).collect()), rng))
+    }
+
     pub(super) fn from_permutation(
         key: &DecodedKey,
         permutation: Zeroizing<Vec<usize>>,

@@ -1,57 +1,45 @@
-//! The observer's own records in the suspects' mailboxes. He recognizes them in the logs, where they
-//! would show any order that the mixes had kept, and any cover that they had displaced.
+//! The observer's own records in the suspects' mailboxes. He recognizes them in the manifests, where they
+//! would show any order that the hops had kept, and any cover that they had displaced.
 
-use std::{collections::HashSet, convert::Infallible, sync::Arc};
+use std::collections::HashSet;
 
-use futures::future::join_all;
+use anyhow::Result;
 use parking_lot::Mutex;
 use qcf_client::Core;
-use qcf_protocol::{Digest, LogId, Record, Slot};
+use qcf_protocol::{mixing::ManifestEntry, record::compute_record_id};
 
 use crate::{
     cover_pool::CoverPool,
-    separate_mixes::send::{SealedSend, get_offer},
+    send::{PendingSend, Sender, plan_send},
 };
 
 pub struct Flood {
-    pub mailboxes: HashSet<u32>,
+    sender: Sender,
     cover: CoverPool,
-    leaves: Mutex<HashSet<Digest>>,
+    /// Of the records that he has sent, by mailbox.
+    fingerprints: Mutex<HashSet<(u16, [u8; 4])>>,
 }
 
 impl Flood {
-    pub fn new(mailboxes: HashSet<u32>) -> Self {
-        Self { mailboxes, cover: CoverPool::generate(), leaves: Mutex::default() }
-    }
-
-    /// Returns one record for each suspect's mailbox.
-    pub fn create_records(&self, slot: &Slot) -> Vec<(LogId, Record)> {
-        let records = Vec::from_iter(
-            self.mailboxes
-                .iter()
-                .map(|&mailbox| self.cover.create_record(slot.period, slot.expiry_s, mailbox)),
-        );
-        self.leaves.lock().extend(records.iter().map(|(_, record)| record.hash_leaf()));
-        records
-    }
-
-    pub fn has_record(&self, record: &Record) -> bool {
-        self.has_leaf(&record.hash_leaf())
-    }
-
-    pub fn has_leaf(&self, leaf: &Digest) -> bool {
-        self.leaves.lock().contains(leaf)
-    }
-
-    /// Uploads to the entries as a sender, a few times in each slot.
-    pub async fn upload_envelopes(self: Arc<Self>, core: Core) -> Infallible {
-        loop {
-            let operation = core.start_operation();
-            let Ok((checkpoint, offer)) = get_offer(&operation).await else { continue };
-            let records = self.create_records(offer.get_slot()).into_iter();
-            let sends =
-                Vec::from_iter(records.map(|record| SealedSend::new(&checkpoint, &offer, record)));
-            join_all(sends.iter().map(|send| send.upload(&operation))).await;
+    pub fn new(core: Core) -> Self {
+        Self {
+            sender: Sender::new(core),
+            cover: CoverPool::generate(),
+            fingerprints: Mutex::default(),
         }
+    }
+
+    pub fn has_entry(&self, entry: &ManifestEntry) -> bool {
+        self.fingerprints.lock().contains(&(entry.mailbox, entry.fingerprint))
+    }
+
+    pub async fn submit_record(&self, mailbox: u32) -> Result<()> {
+        let operation = self.sender.get_core().start_operation();
+        let plan = plan_send(&operation).await?;
+        let slot = plan.list_slots()[0];
+        let (log, record) = self.cover.create_record(slot.period, slot.expiry_s, mailbox);
+        let entry = ManifestEntry::new(mailbox, 0, &compute_record_id(log, &record.hash_leaf()));
+        self.fingerprints.lock().insert((entry.mailbox, entry.fingerprint));
+        self.sender.submit_envelope(&operation, &mut PendingSend::seal(plan, (log, record))).await
     }
 }

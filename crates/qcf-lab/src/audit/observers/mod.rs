@@ -5,29 +5,30 @@
 
 mod advantage;
 mod flood;
-mod lying_mix;
-mod lying_server;
+mod servers;
 mod trials;
 
 use std::{collections::HashSet, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use qcf::cluster::Topology;
 use qcf_client::{Client, Core, Timing};
 use qcf_protocol::{Address, Parameters, SlotSettings};
 use serde::Serialize;
-use tokio::task::JoinSet;
 
-use self::{
-    advantage::Advantage, flood::Flood, lying_mix::LyingMix, lying_server::LyingServer,
-    trials::Phase,
-};
+use self::{advantage::Advantage, flood::Flood, servers::Servers};
 use super::{tap::Tap, traffic::list_addresses};
-use crate::{send::FREE_SETTINGS, temporary_cluster::TemporaryCluster};
+use crate::{
+    send::FREE_SETTINGS,
+    serve::control::KnownHops,
+    temporary_cluster::{SERVER_COUNT, TemporaryCluster},
+};
 
+const GOAL: f64 = 0.15;
 /// A slot of one second with the cover of a default slot.
 const COVERED_SETTINGS: SlotSettings = SlotSettings {
-    cover_per_mailbox_per_hour: SlotSettings::SEPARATE_MIXES.cover_per_mailbox_per_hour
-        * SlotSettings::SEPARATE_MIXES.slot_s,
+    cover_per_mailbox_per_hour: SlotSettings::DEFAULT.cover_per_mailbox_per_hour
+        * SlotSettings::DEFAULT.slot_s,
     ..FREE_SETTINGS
 };
 /// A control's advantage is near 1, so few pairs show it.
@@ -36,12 +37,13 @@ const CONTROL_PAIR_COUNT: usize = 40;
 const MAILBOX_BITS_RANGE: (u32, u32) = (5, 8);
 
 /// Each holds the source's link, her relay, f servers and the logs, and floods the suspect's mailbox.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Observer {
+    /// He knows no hop's permutation. Its control has almost no cover.
     Link,
-    LyingEntry,
-    LyingExit,
+    /// He knows the permutations of f hops of every batch. In its control he knows all f + 1.
+    Hops,
 }
 
 #[derive(Serialize)]
@@ -49,10 +51,7 @@ pub struct ObserverResult {
     pub observer: Observer,
     pub goal: f64,
     pub result: Advantage,
-    /// The honest mixes add almost no cover.
     pub control: Advantage,
-    /// For the lying exit: a client that sends again when it gets no receipt.
-    pub resend_control: Option<Advantage>,
 }
 
 /// The sources of one cluster, and what watches them.
@@ -61,8 +60,8 @@ struct Setup<'a> {
     tap: Arc<Tap>,
     /// The observers' own, which is not tapped.
     core: Core,
-    flood: Arc<Flood>,
-    lying_server: LyingServer,
+    flood: Flood,
+    servers: Servers,
     sources: Vec<Source>,
     unsuspected: Address,
 }
@@ -72,79 +71,62 @@ struct Source {
     suspect: Address,
 }
 
-/// `bare_cluster` has [`FREE_SETTINGS`], and runs the controls. Its first mix is stopped afterwards.
-pub fn measure_observers(
-    bare_cluster: &TemporaryCluster,
-    [link_pair_count, pair_count]: [usize; 2],
-    base_port: Option<u16>,
-) -> Result<Vec<ObserverResult>> {
-    let mailbox_bits = (pair_count / 8).ilog2().clamp(MAILBOX_BITS_RANGE.0, MAILBOX_BITS_RANGE.1);
-    let source_count = (1 << mailbox_bits) - 1;
-    let cluster = TemporaryCluster::start_with_hooks(
-        Parameters { has_server_mixing: false, ..Parameters::new(mailbox_bits as u8) },
-        COVERED_SETTINGS,
-        base_port,
-    )?;
-    let runtime = tokio::runtime::Runtime::new()?;
-    let measure = |cluster,
-                   [link_pair_count, pair_count]: [usize; 2],
-                   has_resend_phase: bool|
-     -> Result<_> {
-        let _runtime = runtime.enter();
-        let setup = Setup::new(cluster, source_count)?;
-        let phase = Phase {
-            observers: &[Observer::Link],
-            pair_count: link_pair_count,
-            lying_mix: None,
-            is_resending: false,
-        };
-        let _flood = JoinSet::from_iter([setup.flood.clone().upload_envelopes(setup.core.clone())]);
-        let _lies = JoinSet::from_iter([setup.lying_server.clone().cycle_modes()]);
-        let mut advantages = setup.run_phase(&phase)?;
-
-        let (lying_mix, _tasks) =
-            LyingMix::replace_first_mix(cluster, setup.core.clone(), setup.flood.clone())?;
-        let observers = &[Observer::LyingEntry, Observer::LyingExit];
-        let phase = Phase { observers, pair_count, lying_mix: Some(&lying_mix), ..phase };
-        advantages.extend(setup.run_phase(&phase)?);
-        let phase = Phase {
-            observers: &observers[1..],
-            pair_count: CONTROL_PAIR_COUNT,
-            is_resending: true,
-            ..phase
-        };
-        let resend_control = if has_resend_phase { setup.run_phase(&phase)?.pop() } else { None };
-        Ok((advantages, resend_control))
-    };
+/// Runs two clusters, whose ports follow each other from `base_port`.
+pub fn measure_observers(pair_count: usize, base_port: Option<u16>) -> Result<Vec<ObserverResult>> {
+    let second_port =
+        base_port.map(|port| port.saturating_add(Topology::count_ports(SERVER_COUNT)));
     let (results, controls) = std::thread::scope(|scope| {
-        let controls = scope.spawn(|| measure(bare_cluster, [CONTROL_PAIR_COUNT; 2], false));
-        let results = measure(&cluster, [link_pair_count, pair_count], true);
+        let control = [(KnownHops::None, CONTROL_PAIR_COUNT)];
+        let controls = scope.spawn(move || measure_phases(FREE_SETTINGS, &control, second_port));
+        let phases = [
+            (KnownHops::None, pair_count),
+            (KnownHops::AllButOne, pair_count),
+            (KnownHops::All, CONTROL_PAIR_COUNT),
+        ];
+        let results = measure_phases(COVERED_SETTINGS, &phases, base_port);
         (results, controls.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     });
-    let ((results, resend_control), (controls, _)) = (results?, controls?);
-    ensure!(LyingServer::new(&cluster).count_lies() > 0, "the observers' server told no lie");
-    let goals = [(Observer::Link, 0.15), (Observer::LyingEntry, 0.25), (Observer::LyingExit, 0.25)];
-    let create_row = |((observer, goal), (result, control))| ObserverResult {
-        observer,
-        goal,
-        result,
-        control,
-        resend_control: resend_control.filter(|_| observer == Observer::LyingExit),
-    };
-    Ok(goals.into_iter().zip(results.into_iter().zip(controls)).map(create_row).collect())
+    let (results, controls) = (results?, controls?);
+    Ok(vec![
+        ObserverResult {
+            observer: Observer::Link,
+            goal: GOAL,
+            result: results[0],
+            control: controls[0],
+        },
+        ObserverResult {
+            observer: Observer::Hops,
+            goal: GOAL,
+            result: results[1],
+            control: results[2],
+        },
+    ])
+}
+
+/// Starts a cluster, and returns the advantage in each of `phases`, which have their pair counts.
+fn measure_phases(
+    settings: SlotSettings,
+    phases: &[(KnownHops, usize)],
+    base_port: Option<u16>,
+) -> Result<Vec<Advantage>> {
+    let mailbox_bits = (phases[0].1 / 8).ilog2().clamp(MAILBOX_BITS_RANGE.0, MAILBOX_BITS_RANGE.1);
+    let parameters = Parameters::new(mailbox_bits as u8);
+    let cluster = TemporaryCluster::start_with_hooks(parameters, settings, base_port)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let _runtime = runtime.enter();
+    let setup = Setup::new(&cluster, (1 << mailbox_bits) - 1)?;
+    let measure = |&(known_hops, pair_count): &_| setup.measure_advantage(known_hops, pair_count);
+    let advantages = phases.iter().map(measure).collect::<Result<_>>()?;
+    ensure!(setup.servers.count_lies() > 0, "the observers' server told no lie");
+    Ok(advantages)
 }
 
 impl ObserverResult {
     pub fn get_subject(&self) -> &'static str {
         match self.observer {
             Observer::Link => "Her link, relay, f servers, logs",
-            Observer::LyingEntry => "The same with a lying entry",
-            Observer::LyingExit => "The same with a lying exit",
+            Observer::Hops => "The same with f of the f + 1 hops",
         }
-    }
-
-    pub fn list_controls(&self) -> impl Iterator<Item = &Advantage> {
-        [&self.control].into_iter().chain(&self.resend_control)
     }
 }
 
@@ -165,15 +147,13 @@ impl<'a> Setup<'a> {
         };
         let sources: Vec<_> =
             (0..source_count).zip(addresses).map(create_source).collect::<Result<_>>()?;
-        let flood =
-            Flood::new(sources.iter().map(|source| cluster.get_mailbox(&source.suspect)).collect());
         let core = Core::new(network.clone(), transport, Timing::default());
         Ok(Self {
             cluster,
             tap,
+            flood: Flood::new(core.clone()),
             core,
-            flood: Arc::new(flood),
-            lying_server: LyingServer::new(cluster),
+            servers: Servers::new(cluster),
             sources,
             unsuspected,
         })

@@ -1,173 +1,149 @@
 //! Runs the watched sends, and collects what the observer sees of each.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use qcf_client::{
-    Note, Outcome,
-    core::{FetchEvent, FetchPlan, Freshness},
+use qcf_client::{Note, Outcome};
+use qcf_mixnet::SLICE_ROW_COUNT;
+use qcf_protocol::mixing::{BatchId, ENVELOPE_RECORD_COUNT};
+use tokio::{runtime::Handle, task::JoinSet};
+
+use super::{Setup, Source, advantage::Advantage};
+use crate::{
+    audit::{
+        classifier::{Samples, summarize},
+        experiment::run_workers,
+    },
+    history::BatchEntry,
+    serve::control::KnownHops,
 };
-use qcf_protocol::{Record, Slot};
 
-use super::{Observer, Setup, Source, advantage::Advantage, lying_mix::LyingMix};
-use crate::audit::classifier::{Samples, summarize};
-
-/// A whole slot, so that a source does not fall into step with one route.
+/// A whole slot, so that a source does not fall into step with one order of authors.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 /// This many sends of one source in a row that are no trial end the audit.
 const MAX_FAILURE_COUNT: usize = 20;
 
-#[derive(Clone, Copy)]
-pub struct Phase<'a> {
-    /// Sources send until each of these has `pair_count` trials of each class.
-    pub observers: &'a [Observer],
-    pub pair_count: usize,
-    pub lying_mix: Option<&'a LyingMix>,
-    /// Whether a source sends again when she gets no receipt.
-    pub is_resending: bool,
-}
-
-/// A send that reached the exit. The observer would know of any other, and loses nothing by it.
+/// A send that was saved. The observer would know of any other, and loses nothing by it.
 struct Trial {
-    observer: Observer,
     is_to_suspect: bool,
-    slot: Slot,
     /// The suspect's.
     mailbox: u32,
-    features: Vec<f32>,
+    batch: BatchId,
+    /// Of her envelope in the log of its slot.
+    position: u64,
+    link_features: Vec<f32>,
 }
 
-type TrialCounts = Mutex<HashMap<(Observer, bool), usize>>;
-
 impl Setup<'_> {
-    /// Returns the advantage of each observer of `phase`.
-    pub(super) fn run_phase(&self, phase: &Phase) -> Result<Vec<Advantage>> {
-        let classes = phase
-            .observers
-            .iter()
-            .flat_map(|&observer| [((observer, false), 0), ((observer, true), 0)]);
-        let counts = Mutex::new(classes.collect());
-        let trials = crate::audit::experiment::run_workers(&self.sources, |source| {
-            self.run_source(source, phase, &counts)
+    /// Lets the sources send until each class has `pair_count` trials.
+    pub(super) fn measure_advantage(
+        &self,
+        known_hops: KnownHops,
+        pair_count: usize,
+    ) -> Result<Advantage> {
+        let _lies = JoinSet::from_iter([self.servers.clone().cycle_modes(known_hops)]);
+        let counts = Mutex::new([0; 2]);
+        let trials =
+            run_workers(&self.sources, |source| self.run_source(source, pair_count, &counts))?;
+        let batches = Handle::current().block_on(async {
+            let fresh = self.core.start_operation().get_fresh_checkpoint().await?;
+            self.servers
+                .read_batches(fresh.get_mailbox_heads().checkpoint.get_header().height)
+                .await
         })?;
-        let submission_counts =
-            self.lying_server.count_submissions(|leaf| self.flood.has_leaf(leaf));
-        let measure = |observer: &Observer| {
-            let mut samples = Samples::default();
-            for trial in trials.iter().filter(|trial| trial.observer == *observer) {
-                let count = submission_counts.get(&(trial.slot.number, trial.mailbox)).copied();
-                let features = trial.features.iter().copied().chain([count.unwrap_or(0).into()]);
-                samples[usize::from(trial.is_to_suspect)].push(features.collect());
-            }
-            Advantage::measure(&samples)
-        };
-        Ok(phase.observers.iter().map(measure).collect())
+        let mut samples = Samples::default();
+        for trial in trials {
+            let features = [self.describe_batch(&batches, &trial)?, trial.link_features].concat();
+            samples[usize::from(trial.is_to_suspect)].push(features);
+        }
+        Ok(Advantage::measure(&samples))
     }
 
     async fn run_source(
         &self,
         source: &Source,
-        phase: &Phase<'_>,
-        counts: &TrialCounts,
+        pair_count: usize,
+        counts: &Mutex<[usize; 2]>,
     ) -> Result<Vec<Trial>> {
         let (mut trials, mut failure_count) = (Vec::new(), 0);
-        while counts.lock().values().any(|count| *count < phase.pair_count) {
-            let Some(trial) = self.watch_send(source, phase).await? else {
+        while counts.lock().iter().any(|count| *count < pair_count) {
+            let Some(trial) = self.watch_send(source).await? else {
                 failure_count += 1;
                 ensure!(
                     failure_count < MAX_FAILURE_COUNT,
-                    "{failure_count} sends in a row reached no exit"
+                    "{failure_count} sends in a row were not saved"
                 );
                 continue;
             };
             failure_count = 0;
-            counts
-                .lock()
-                .entry((trial.observer, trial.is_to_suspect))
-                .and_modify(|count| *count += 1);
+            counts.lock()[usize::from(trial.is_to_suspect)] += 1;
             trials.push(trial);
-        }
-        let records = self.read_mailbox(source).await?;
-        for trial in &mut trials {
-            let mailbox_features =
-                match phase.lying_mix.filter(|_| trial.observer == Observer::LyingExit) {
-                    Some(mix) => describe_batch(
-                        &mix.list_batch_mailboxes(trial.slot.number),
-                        self.cluster.get_mailbox(&source.suspect),
-                    ),
-                    None => self.describe_release(&records, &trial.slot),
-                };
-            trial.features.splice(..0, mailbox_features);
         }
         Ok(trials)
     }
 
-    async fn watch_send(&self, source: &Source, phase: &Phase<'_>) -> Result<Option<Trial>> {
-        let (is_to_suspect, note, mut report) = (rand::random(), Note::new("Can we talk?")?, None);
+    async fn watch_send(&self, source: &Source) -> Result<Option<Trial>> {
+        let (is_to_suspect, note, mut is_saved) =
+            (rand::random(), Note::new("Can we talk?")?, false);
         let recipient = if is_to_suspect { &source.suspect } else { &self.unsuspected };
         let send = async {
-            let report = report.insert(source.client.send(recipient, &note).await?);
-            if phase.is_resending && !matches!(report.outcome, Outcome::Saved(_)) {
-                let _ = source.client.send(recipient, &note).await?;
-            }
+            is_saved =
+                matches!(source.client.send(recipient, &note).await?.outcome, Outcome::Saved(_));
             Ok(())
         };
-        let view = self
-            .tap
-            .record_operation(MAX_IDLE_TIME.mul_f64(rand::random()), Duration::ZERO, send)
-            .await?;
-        let (Some(number), Some(report)) = (view.find_slot(), report) else { return Ok(None) };
-        let (network, slot) = (&self.cluster.network, self.cluster.network.get_slot(number)?);
-        let is_saved = matches!(report.outcome, Outcome::Saved(_));
-        let (observer, has_reached_exit) = match phase.lying_mix {
-            None => (Observer::Link, is_saved),
-            Some(_) if slot.entry == network.get_mixes()[0].identity_key => {
-                (Observer::LyingEntry, is_saved)
-            }
-            Some(mix) => (
-                Observer::LyingExit,
-                report.is_accepted && !mix.list_batch_mailboxes(number).is_empty(),
-            ),
+        let idle_time = MAX_IDLE_TIME.mul_f64(rand::random());
+        let mailbox = self.cluster.get_mailbox(&source.suspect);
+        let flood = async {
+            tokio::time::sleep(idle_time).await;
+            // A trial without his record is a trial all the same.
+            self.flood.submit_record(mailbox).await.ok()
         };
-        Ok(has_reached_exit.then(|| Trial {
-            observer,
+        let (view, _) =
+            tokio::join!(self.tap.record_operation(idle_time, Duration::ZERO, send), flood);
+        let view = view?;
+        Ok(view.find_acceptance().filter(|_| is_saved).map(|(batch, position)| Trial {
             is_to_suspect,
-            slot,
-            mailbox: self.cluster.get_mailbox(&source.suspect),
-            features: view.extract_features(),
+            mailbox,
+            batch,
+            position,
+            link_features: view.extract_features(),
         }))
     }
 
-    async fn read_mailbox(&self, source: &Source) -> Result<Vec<Record>> {
-        let (plan, mut records) =
-            (FetchPlan::new(self.cluster.network.select_mailbox(&source.suspect)), Vec::new());
-        let keep_records = |event| {
-            if let FetchEvent::Page(page) = event {
-                records.extend_from_slice(page.get_records());
-            }
+    /// Counts the records of the trial's batch in the suspect's mailbox that are not the observer's, and
+    /// compares their indexes in the output with those of his own, and with that of her envelope in the input.
+    fn describe_batch(
+        &self,
+        batches: &BTreeMap<BatchId, BatchEntry>,
+        trial: &Trial,
+    ) -> Result<Vec<f32>> {
+        let get_log = |id: &BatchId| {
+            self.cluster.network.get_mixing_slot(id.slot).map(|it| it.get_envelope_log())
         };
-        let fetched = self.core.start_operation().fetch(&plan, keep_records).await?;
-        ensure!(fetched.freshness == Freshness::Fresh, "the observer's read of a mailbox is stale");
-        Ok(records)
+        let earlier =
+            batches.range(..trial.batch).filter(|(id, _)| get_log(id) == get_log(&trial.batch));
+        let earlier_count: u64 = earlier.filter_map(|(_, batch)| batch.envelope_count).sum();
+        let input_index = (trial.position / ENVELOPE_RECORD_COUNT - earlier_count) as usize;
+        let entries = &batches.get(&trial.batch).context("a saved send has no batch")?.manifest.0;
+        let indexes =
+            (0..entries.len()).filter(|&index| u32::from(entries[index].mailbox) == trial.mailbox);
+        let (own, others): (Vec<_>, Vec<_>) =
+            indexes.partition(|&index| self.flood.has_entry(&entries[index]));
+        // Slices are appended in any order, and only the last has fewer rows.
+        let remainders = [0, entries.len()].map(|offset| (input_index + offset) % SLICE_ROW_COUNT);
+        let measure_distance = |index: &usize| {
+            let distances = remainders.map(|remainder| remainder.abs_diff(index % SLICE_ROW_COUNT));
+            distances[0].min(distances[1]) as f32
+        };
+        let before_count =
+            others.iter().filter(|index| own.first().is_some_and(|own| *index < own)).count();
+        let has_her_index = others.iter().any(|index| measure_distance(index) == 0.0);
+        Ok([
+            &summarize(others.iter().map(measure_distance))[..],
+            &summarize(others.iter().map(|&index| index as f32 / entries.len() as f32)),
+            &[f32::from(has_her_index), own.len() as f32, before_count as f32],
+        ]
+        .concat())
     }
-
-    /// Counts the records of `slot` that are not the observer's: all, and those before, between
-    /// and after his own.
-    fn describe_release(&self, records: &[Record], slot: &Slot) -> Vec<f32> {
-        let released =
-            Vec::from_iter(records.iter().filter(|record| record.get_expiry_s() == slot.expiry_s));
-        let runs = Vec::from_iter(
-            released.split(|record| self.flood.has_record(record)).map(|run| run.len() as f32),
-        );
-        let inner_runs = runs.get(1..runs.len() - 1).unwrap_or_default();
-        vec![runs.iter().sum(), runs[0], inner_runs.iter().sum(), runs[runs.len() - 1]]
-    }
-}
-
-/// Counts the envelopes for `mailbox`, and summarizes their positions in the batch.
-fn describe_batch(batch_mailboxes: &[u32], mailbox: u32) -> Vec<f32> {
-    let positions =
-        (0..batch_mailboxes.len()).filter(|&position| batch_mailboxes[position] == mailbox);
-    summarize(positions.map(|position| position as f32 / batch_mailboxes.len() as f32)).into()
 }

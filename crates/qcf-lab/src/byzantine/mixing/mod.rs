@@ -5,6 +5,7 @@ pub mod false_complaint;
 pub mod forge_acceptance;
 pub mod forge_attestation;
 pub mod forge_manifest;
+pub mod forge_value;
 pub mod trickle_mixing;
 pub mod withhold_mixing;
 

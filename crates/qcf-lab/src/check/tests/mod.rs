@@ -403,3 +403,17 @@ fn failed_fetch_in_an_outage_with_running_servers_violates_p5() {
     expect_no_violation(fetch_during(Action::Kill, &[0, 1, 2, 3], failed));
     expect_no_violation(fetch_during(Action::Byzantine, &[2, 3], failed));
 }
+
+#[test]
+fn blame_of_an_honest_server_is_a_violation() {
+    let blame_server = |is_honest| {
+        move |history: &mut History| {
+            history.add_sample(0, 0, true);
+            let Some(Entry::Sample(sample)) = history.others.last_mut() else { unreachable!() };
+            sample.status.as_mut().unwrap().blamed_servers.push(3);
+            history.servers[3].is_honest = is_honest;
+        }
+    };
+    expect_violation(Promise::Servers, "honest server 3 is blamed", blame_server(true));
+    expect_no_violation(blame_server(false));
+}

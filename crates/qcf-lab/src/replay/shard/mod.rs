@@ -20,7 +20,7 @@ use std::{
 
 use anyhow::Result;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt,
     future::{BoxFuture, Shared, ready},
 };
 use parking_lot::Mutex;
@@ -51,9 +51,6 @@ use crate::{
     send::{PendingSend, Sender},
 };
 
-/// How long after the faults have ended the shard tries to resolve unknown outcomes.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(240);
-const RESOLUTION_CONCURRENCY: usize = 512;
 /// Under overload a fetch dials a second relay.
 const DESCRIPTORS_PER_FETCH: usize = 2;
 
@@ -73,7 +70,7 @@ struct Shard {
     /// Present for a `ramp` trace and a compressed slot, whose sends are cover so that encryption
     /// does not limit the rate.
     cover: Option<Arc<CoverPool>>,
-    /// From the end of its slot until a send counts as unknown.
+    /// A send counts as unknown once no batch has finished for this long after its slot's end.
     delivery_timeout: Duration,
     /// Written once they are resolved.
     unknown_sends: Mutex<Vec<(SendEntry, PendingSend)>>,
@@ -178,10 +175,9 @@ async fn run_job(
     exchange.publish(Topic::Drained(index), &()).await?;
 
     exchange.wait_for::<()>(Topic::Restore).await?;
-    let deadline = tokio::time::Instant::now() + RESOLUTION_TIMEOUT;
-    let unknown_sends = futures::stream::iter(std::mem::take(&mut *shard.unknown_sends.lock()));
-    let resolve = |entry| shard.resolve_send(entry, deadline);
-    unknown_sends.for_each_concurrent(RESOLUTION_CONCURRENCY, resolve).await;
+    let unknown_sends = std::mem::take(&mut *shard.unknown_sends.lock());
+    let resolve = |send| shard.clone().resolve_send(send);
+    JoinSet::from_iter(unknown_sends.into_iter().map(resolve)).join_all().await;
     exchange.publish(Topic::Resolved(index), &()).await?;
     shard.writer.flush()?;
     exchange.upload_file(Topic::ShardHistory(index), &path).await?;

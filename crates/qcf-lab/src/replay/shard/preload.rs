@@ -2,15 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, anyhow, bail};
-use futures::future::try_join_all;
+use anyhow::{Context, Result, anyhow};
 use qcf::runtime::get_unix_time_ms;
 use qcf_client::{
     Credential,
     blocking::run_blocking,
-    core::{Core, FetchPlan, Outcome},
+    core::{Core, FetchPlan},
 };
-use qcf_protocol::{Address, LogId, Network, Receipt, Submission, mixing::MixingSlot};
+use qcf_protocol::{Address, LogId, Network};
 use tokio::task::JoinSet;
 
 use super::{
@@ -24,8 +23,8 @@ use crate::{
         Call, Encoded, Entry, HistoryWriter, RegisterEntry, SendEntry, SendOutcome,
         SubmissionEvidence, digest_note,
     },
+    record_writer::{get_work_slot, retry, save_records},
     replay::{Host, exchange::Exchange},
-    send::FREE_WORK,
 };
 
 /// The records that share one fresh checkpoint.
@@ -38,7 +37,6 @@ const GROUP_WINDOW_PER_CORE: usize = 4;
 /// A registration lasts about 2 s, of which 0.2 s is proof of work.
 const REGISTRATION_WINDOW_PER_CORE: usize = 4;
 const HEAD_WINDOW: usize = 256;
-const ATTEMPT_COUNT: usize = 8;
 const BACKLOG_NOTE_SIZE: usize = 120;
 
 pub struct Preloader<'a> {
@@ -126,23 +124,21 @@ impl Shared {
         Ok(credential)
     }
 
-    /// Submits the records with their work, as notices are, since mixing would add cover and take
-    /// hours. Only really encrypted records get a line in the history.
+    /// Only really encrypted records get a line in the history.
     async fn save_group(self: Arc<Self>, group: Vec<BacklogRecord>) -> Result<()> {
-        let slot = retry(|| self.get_work_slot()).await?;
+        let slot = get_work_slot(&self.core).await?;
         let (network, cover) = (self.core.get_network(), self.cover.clone());
         let create_record = move |BacklogRecord { mailbox, recipient, .. }| {
             let note = recipient.map(|recipient| (recipient, draw_note(BACKLOG_NOTE_SIZE)));
-            let (log, record) = match &note {
+            let record = match &note {
                 Some((recipient, note)) => encrypt_note(&network, &slot, recipient, note),
                 None => cover.create_record(slot.period, slot.expiry_s, mailbox),
             };
-            (Submission { log, record, work: Some(FREE_WORK) }, note)
+            (record, note)
         };
-        let records: Vec<_> = run_blocking(|| group.into_iter().map(create_record).collect()).await;
-        let submits =
-            records.iter().map(|(submission, _)| retry(|| self.submit_record(submission)));
-        for (receipt, (_, note)) in try_join_all(submits).await?.iter().zip(&records) {
+        let (records, notes): (_, Vec<_>) =
+            run_blocking(|| group.into_iter().map(create_record).unzip()).await;
+        for (receipt, note) in save_records(&self.core, records).await?.iter().zip(&notes) {
             let Some((recipient, note)) = note else { continue };
             let proof = receipt.get_proof();
             self.writer.write_entry(&Entry::Send(SendEntry {
@@ -160,22 +156,6 @@ impl Shared {
             }));
         }
         Ok(())
-    }
-
-    /// Returns the current slot, with the period and the expiry of a record with work.
-    async fn get_work_slot(&self) -> Result<MixingSlot> {
-        let fresh = self.core.start_operation().get_fresh_checkpoint().await?;
-        let (network, time_ms) = (fresh.get_network(), fresh.get_time_ms());
-        let terms = network.get_work_terms_at(time_ms).context("the network has no slots")?;
-        let slot = network.get_mixing_slot(network.get_open_slots(time_ms).start)?;
-        Ok(MixingSlot { period: terms.period, expiry_s: terms.expiry_s, ..slot })
-    }
-
-    async fn submit_record(&self, submission: &Submission) -> Result<Box<Receipt>> {
-        match self.core.start_operation().submit(submission).await {
-            Outcome::Saved(receipt) => Ok(receipt),
-            outcome => bail!("a record of the backlog has the outcome {outcome:?}"),
-        }
     }
 
     async fn read_heads(&self, address: &Address) -> Result<Vec<(LogId, u64)>> {
@@ -199,17 +179,6 @@ impl Shared {
             ..Call::default()
         }
     }
-}
-
-/// Returns the first success, or the last error of [`ATTEMPT_COUNT`] attempts.
-async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
-    for _ in 1..ATTEMPT_COUNT {
-        match attempt().await {
-            Ok(value) => return Ok(value),
-            Err(error) => tracing::warn!("Retrying a call before time 0: {error:#}"),
-        }
-    }
-    attempt().await
 }
 
 /// Runs `futures` as tasks, `window` at a time, and returns their outputs in order of completion.

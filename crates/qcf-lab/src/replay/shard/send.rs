@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use qcf_client::{Note, RecordBuilder, blocking::run_blocking, core::Operation};
 use qcf_protocol::{Address, LogId, Network, Record, mixing::MixingSlot};
 use rand::distr::{Alphanumeric, SampleString};
-use tokio::time::{Instant, timeout_at};
 
 use super::{Shard, workload::Task};
 use crate::{
@@ -34,8 +33,7 @@ impl Shard {
                 return self.writer.write_entry(&Entry::Send(entry));
             }
         };
-        let result =
-            self.wait_for_outcome(&send, send.get_slot_end() + self.delivery_timeout).await;
+        let result = self.wait_for_outcome(&send).await;
         let result = result.inspect_err(|error| entry.call.error = Some(error.to_string()));
         let Resolution { end_us, outcome, receipt } =
             result.unwrap_or_else(|_| self.create_unknown_resolution());
@@ -58,13 +56,9 @@ impl Shard {
         self.writer.write_entry(&Entry::Send(entry));
     }
 
-    /// Asks until the batch is finished or `deadline` passes, and writes the entry.
-    pub(super) async fn resolve_send(
-        &self,
-        (mut entry, send): (SendEntry, PendingSend),
-        deadline: Instant,
-    ) {
-        let result = self.wait_for_outcome(&send, deadline).await;
+    /// Asks until the batch is finished or no batch has finished for the timeout, and writes the entry.
+    pub(super) async fn resolve_send(self: Arc<Self>, (mut entry, send): (SendEntry, PendingSend)) {
+        let result = self.wait_for_outcome(&send).await;
         entry.resolution = Some(result.unwrap_or_else(|_| self.create_unknown_resolution()));
         self.writer.write_entry(&Entry::Send(entry));
     }
@@ -102,11 +96,9 @@ impl Shard {
         Ok(send)
     }
 
-    async fn wait_for_outcome(&self, send: &PendingSend, deadline: Instant) -> Result<Resolution> {
-        let delivery = timeout_at(deadline, self.sender.wait_for_delivery(send)).await;
-        let Delivery::Saved(proof, time) =
-            delivery.context("the batch did not finish in time")??
-        else {
+    async fn wait_for_outcome(&self, send: &PendingSend) -> Result<Resolution> {
+        let delivery = self.sender.wait_during_progress(send, self.delivery_timeout).await?;
+        let Delivery::Saved(proof, time) = delivery else {
             return Ok(Resolution {
                 outcome: SendOutcome::Refused,
                 ..self.create_unknown_resolution()

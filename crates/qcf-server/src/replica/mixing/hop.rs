@@ -143,11 +143,14 @@ impl<E: Runtime> Step<E> {
         let input_digest = input.get_digest();
         let [has_other_hop, has_repeated_row] = [MixingFault::InvalidHop, MixingFault::RepeatedRow]
             .map(|fault| self.environment.hooks.has_mixing_fault(fault));
+        let generate = match self.environment.hooks.keeps_row_order(&self.network, &self.id) {
+            true => ShuffleSecret::generate_unpermuted,
+            false => ShuffleSecret::generate,
+        };
         // The secret lives for this one call, so it never meets a second input.
         let shuffle = move |rng: &mut _| {
             let context = HopContext { hop: context.hop + u16::from(has_other_hop), ..context };
-            let mut shuffle =
-                ShuffleSecret::generate(&key, row_count, rng)?.shuffle(&context, &input, rng)?;
+            let mut shuffle = generate(&key, row_count, rng)?.shuffle(&context, &input, rng)?;
             if has_repeated_row {
                 let bytes = shuffle.output.as_bytes();
                 shuffle.output = RowList::from_bytes(

@@ -1,4 +1,4 @@
-//! A send through the mixes without a profile, by the client's own calls and schedule.
+//! A send without a profile through the separate mixes, for `load` on a network that still has them.
 
 use std::time::Duration;
 
@@ -49,11 +49,6 @@ pub async fn reserve_slot(operation: &Operation) -> Result<ReservedSlot> {
     }
 }
 
-/// For a flooder, who uploads without reservations.
-pub async fn get_offer(operation: &Operation) -> Result<(FreshCheckpoint, VerifiedOffer)> {
-    Ok(SlotSearch::new(operation).find_offer(|_| Duration::ZERO).await?)
-}
-
 /// The text names no server or slot, so that reports can count equal ones.
 fn summarize_refusal(refusal: Refusal) -> anyhow::Error {
     match refusal {
@@ -72,15 +67,6 @@ impl ReservedSlot {
 }
 
 impl SealedSend {
-    /// For a network with [`crate::send::FREE_SETTINGS`].
-    pub fn new(
-        checkpoint: &FreshCheckpoint,
-        offer: &VerifiedOffer,
-        record: (LogId, Record),
-    ) -> Self {
-        Self::with_work(checkpoint, offer, record, Ticket::generate(&mut rand::rng()), FREE_WORK)
-    }
-
     fn with_work(
         checkpoint: &FreshCheckpoint,
         offer: &VerifiedOffer,
