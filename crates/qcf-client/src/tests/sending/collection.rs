@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    WatchEvent,
+    InputError, WatchEvent,
     explanation::{describe_outcome, get_status_name},
 };
 
@@ -176,6 +176,7 @@ async fn collection_returns_the_failure_of_a_repeated_upload() {
 async fn observe_syncs(
     cover_counts: (usize, usize),
     behavior: MixingBehavior,
+    has_fetch: bool,
 ) -> (SendStatus, Vec<(u64, Vec<(Duration, usize)>)>) {
     let simulation = Simulation::with_slots(4, SLOT_S);
     let (user, mut observations) = (User::new(&simulation), Vec::new());
@@ -194,7 +195,11 @@ async fn observe_syncs(
         simulation.take_calls();
         simulation.lock().clear_downlink();
         let start = Instant::now();
-        user.reopen().sync(&FetchOptions::default()).await.unwrap();
+        let (client, no_fetch) = (user.reopen(), async { Err(InputError::NoMailbox.into()) });
+        match has_fetch {
+            true => drop(client.sync(&FetchOptions::default()).await.unwrap()),
+            false => drop(client.collect_receipts_during(no_fetch, None).await.unwrap_err()),
+        }
         let get_position = |call: Call| match call.request {
             Request::Read(ReadRequest::Range(it)) => Some((call.time - start, it.start as usize)),
             _ => None,
@@ -208,12 +213,16 @@ async fn observe_syncs(
 #[tokio::test(start_paused = true)]
 async fn syncs_on_a_slow_link_continue_one_download_wherever_it_lists_the_record() {
     const COVER_COUNT: usize = 16_383;
-    let (status, expected) = observe_syncs((0, COVER_COUNT), MixingBehavior::Honest).await;
+    let (status, _) = observe_syncs((COVER_COUNT, 0), MixingBehavior::Honest, true).await;
+    assert!(matches!(status, SendStatus::Saved(_)), "{status:?}");
+    // The order in which a fetch and a collection reach the link varies, so the comparisons have no fetch.
+    let (status, expected) = observe_syncs((0, COVER_COUNT), MixingBehavior::Honest, false).await;
     assert!(matches!(status, SendStatus::Saved(_)) && expected.len() > 2, "{expected:?}");
-    let (status, observed) = observe_syncs((COVER_COUNT, 0), MixingBehavior::Honest).await;
+    let (status, observed) = observe_syncs((COVER_COUNT, 0), MixingBehavior::Honest, false).await;
     assert!(matches!(status, SendStatus::Saved(proof) if proof.is_transferable()));
     assert_eq!(observed, expected);
-    let (status, observed) = observe_syncs((COVER_COUNT, 1), MixingBehavior::AbandonBatch).await;
+    let (status, observed) =
+        observe_syncs((COVER_COUNT, 1), MixingBehavior::AbandonBatch, false).await;
     assert_eq!((status, observed), (SendStatus::Refused, expected));
 }
 
