@@ -3,23 +3,28 @@
 import itertools
 import json
 import os
+import random
+import shutil
 import signal
+import string
 import subprocess
 import sys
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .record import Command, Json, RecordWriter
+from .record import Command, Departure, Json, RecordWriter
 from .socks_proxy import SocksProxy
 
-# Above what docs/sending.md allows a send with slots of 1 s on the slowest link.
+# Above what docs/sending.md allows a send with short slots on the slowest link.
 COMMAND_TIMEOUT_S = 500
 NOTE_PREFIX = "confidential-note-"
 ADDRESS_DOMAIN = "promise.example"
 ENVIRONMENT = {
     name: value for name, value in os.environ.items() if not name.startswith("QCF_")
 }
+# Random text from several scripts, which compression hardly shortens.
+NOTE_ALPHABET = string.ascii_letters + string.digits + "äéжщλ語"
 NOTE_NUMBERS = itertools.count()
 
 
@@ -93,6 +98,10 @@ class Client:
         return f"{self.name}@{ADDRESS_DOMAIN}"
 
     @property
+    def profile_directory(self) -> Path:
+        return self.directory / "profiles" / self.name
+
+    @property
     def codename_file(self) -> Path:
         return self.directory / f"{self.name}.codename"
 
@@ -108,10 +117,20 @@ class Client:
         kill_after_s: float | None = None,
         is_named: bool = False,
         is_waiting: bool = True,
+        filler_length: int = 0,
     ) -> Command:
         options = ["--named"] if is_named else []
         options += [] if is_waiting else ["--no-wait"]
-        return self._submit("send", address, options, kill_after_s)
+        options += ["--yes"] if filler_length else []
+        return self._submit("send", address, options, kill_after_s, filler_length)
+
+    def send_and_depart(self, address: str, filler_length: int = 0) -> Command:
+        """Deletes the profile, which must be new, once the send is accepted."""
+        command = self.send(address, is_waiting=False, filler_length=filler_length)
+        if command.output.get("is_accepted"):
+            shutil.rmtree(self.profile_directory)
+            self.record.append(Departure(time.time(), self.name))
+        return command
 
     def reply(self, request_id: str, kill_after_s: float | None = None) -> Command:
         return self._submit("reply", request_id, [], kill_after_s)
@@ -142,7 +161,7 @@ class Client:
     ) -> Command:
         environment = {
             "QCF_NETWORK": str(self.network_file),
-            "QCF_PROFILE": str(self.directory / "profiles" / self.name),
+            "QCF_PROFILE": str(self.profile_directory),
             "QCF_THREADS": "1",
         }
         if self.proxy:
@@ -170,10 +189,17 @@ class Client:
         self.record.append(run_command(program, "verifier", [receipt_file], self.name))
 
     def _submit(
-        self, name: str, target: str, options: list[str], kill_after_s: float | None
+        self,
+        name: str,
+        target: str,
+        options: list[str],
+        kill_after_s: float | None,
+        filler_length: int = 0,
     ) -> Command:
-        note = f"{NOTE_PREFIX}{next(NOTE_NUMBERS)}"
-        receipt_file = str(self.directory / "receipts" / note)
+        label = f"{NOTE_PREFIX}{next(NOTE_NUMBERS)}"
+        filler = "".join(random.Random(label).choices(NOTE_ALPHABET, k=filler_length))
+        note = f"{label} {filler}".strip()
+        receipt_file = str(self.directory / "receipts" / label)
         arguments = [target, "--note", note, "--receipt", receipt_file, *options]
         command = self.run(name, arguments, kill_after_s)
         if command.output.get("outcome") == "saved":

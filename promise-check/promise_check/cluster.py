@@ -18,8 +18,6 @@ from .record import Fault, Json, RecordWriter
 
 ACTIVE_TIMEOUT_S = 60
 ROUND_TRIP_MS = 100
-MIX_COUNT = 4
-SLOT_S = 1
 LOOPBACK_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -51,7 +49,6 @@ class Cluster:
         self.directory = directory
         self.record = record
         self.servers = list(range(server_count))
-        self.mixes = list(range(MIX_COUNT))
         self.fault_limit = (server_count - 1) // 3
         self.network_file = directory / "network.toml"
         self.byzantine_servers: list[int] = []
@@ -61,16 +58,13 @@ class Cluster:
         self._admin_addresses: list[str] = []
         self._children: list[subprocess.Popen[bytes]] = []
 
-    def create(self, user_count: int, period_s: int, record_difficulty: int) -> None:
+    def create(self, *options: str) -> None:
+        """Starts the cluster with the `options` of `qcf cluster up`."""
         status = self._run_launcher(
             "up",
             f"--servers={len(self.servers)}",
-            f"--users={user_count}",
-            f"--period-s={period_s}",
-            f"--record-difficulty={record_difficulty}",
-            f"--mixes={MIX_COUNT}",
-            f"--slot-s={SLOT_S}",
             f"--round-trip-ms={ROUND_TRIP_MS}",
+            *options,
         )
         self._admin_addresses = [item["admin_address"] for item in status["servers"]]
         self.relay_addresses = [relay["address"] for relay in status["relays"]]
@@ -96,6 +90,10 @@ class Cluster:
                 return dict(json.load(response))
         except (OSError, ValueError):
             return {}
+
+    def list_batches(self, index: int) -> list[Json]:
+        """Returns the unfinished batches that server `index` reports."""
+        return list((self.get_status(index).get("mixing") or {}).get("batches", []))
 
     def get_leader(self) -> int:
         leader = self._run_launcher("status")["leader"]
@@ -136,36 +134,32 @@ class Cluster:
             self._spawn(program, self.get_directory(index, role))
             self.record_fault("start", [index], role)
 
-    def wipe(self, indexes: list[int], role: str = "server") -> None:
-        """Deletes the data directories of the stopped processes `indexes`."""
+    def wipe(self, indexes: list[int], name: str = "data") -> None:
+        """Deletes the subdirectory `name` of the stopped servers `indexes`."""
         for index in indexes:
             # A server that was killed just after its start has not created one yet.
             with contextlib.suppress(FileNotFoundError):
-                shutil.rmtree(self.get_directory(index, role) / "data")
-        self.record_fault("wipe", indexes, role)
+                shutil.rmtree(self.get_directory(index) / name)
+        self.record_fault("wipe", indexes, detail=name)
 
-    def back_up(self, indexes: list[int], role: str = "server") -> None:
+    def back_up(self, indexes: list[int]) -> None:
         """Copies the data and key directories of `indexes`, which are paused meanwhile."""
-        self.pause(indexes, role)
+        self.pause(indexes)
         time.sleep(0.1)
         for index in indexes:
-            backup = self.get_directory(index, f"backup-{role}")
+            backup = self.get_directory(index, "backup")
             shutil.rmtree(backup, ignore_errors=True)
-            shutil.copytree(self.get_directory(index, role), backup)
-        self.resume(indexes, role)
+            shutil.copytree(self.get_directory(index), backup)
+        self.resume(indexes)
 
-    def restore(
-        self, indexes: list[int], names: list[str], role: str = "server"
-    ) -> None:
-        """Restores the subdirectories `names` of the stopped processes `indexes`."""
+    def restore(self, indexes: list[int], names: list[str]) -> None:
+        """Restores the subdirectories `names` of the stopped servers `indexes`."""
         for index in indexes:
             for name in names:
-                target = self.get_directory(index, role) / name
+                target = self.get_directory(index) / name
                 shutil.rmtree(target)
-                shutil.copytree(
-                    self.get_directory(index, f"backup-{role}") / name, target
-                )
-        self.record_fault("restore", indexes, role, " ".join(names))
+                shutil.copytree(self.get_directory(index, "backup") / name, target)
+        self.record_fault("restore", indexes, detail=" ".join(names))
 
     def flip_bit(self, index: int, path: Path, bit_offset: int) -> None:
         with path.open("r+b", buffering=0) as file:
@@ -183,19 +177,20 @@ class Cluster:
         self.start(indexes)
         self.wait_until_active(indexes)
 
-    def set_byzantine_mode(self, mode: str) -> None:
-        self._write_lab_settings(self.byzantine_servers, mode, [])
+    def set_byzantine_mode(self, mode: str, field: str = "mode") -> None:
+        """A mode of mixing goes into the `field` named `mixing_mode`."""
+        self._write_lab_settings(self.byzantine_servers, {field: mode})
         self.record_fault("set_mode", self.byzantine_servers, detail=mode)
 
     def isolate(self, indexes: list[int]) -> None:
         """Drops all messages between `indexes` and the others. All must be `lab_servers`."""
         others = [index for index in self.servers if index not in indexes]
         self.record_fault("isolate", indexes)
-        self._write_lab_settings(indexes, None, others)
-        self._write_lab_settings(others, None, indexes)
+        self._write_lab_settings(indexes, {"unreachable": others})
+        self._write_lab_settings(others, {"unreachable": indexes})
 
     def heal(self, indexes: list[int]) -> None:
-        self._write_lab_settings(self.servers, None, [])
+        self._write_lab_settings(self.servers, {})
         self.record_fault("heal", indexes)
 
     def replace(self, indexes: list[int]) -> None:
@@ -233,15 +228,13 @@ class Cluster:
         for index in indexes:
             self.record.append(Fault(time.time(), action, role, index, detail))
 
-    def _write_lab_settings(
-        self, indexes: list[int], mode: str | None, unreachable: list[int]
-    ) -> None:
+    def _write_lab_settings(self, indexes: list[int], overrides: Json) -> None:
         settings = {
-            "mode": mode,
+            "mode": None,
             "byzantine_servers": self.byzantine_servers,
-            "unreachable": unreachable,
+            "unreachable": [],
             "link_delay_us": 0,
-        }
+        } | overrides
         for index in indexes:
             path = self.get_directory(index) / "lab-settings.json"
             path.with_suffix(".new").write_text(json.dumps(settings))

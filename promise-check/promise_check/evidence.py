@@ -13,11 +13,11 @@ from pathlib import Path
 from .client import ADDRESS_DOMAIN, NOTE_PREFIX, Client
 from .cluster import Cluster, wait_until
 from .period_files import read_logs
-from .record import Command, Disk, FileScan, LieCounts, PeerBlock
+from .record import Command, Departure, Disk, FileScan, LieCounts, PeerBlock
 from .socks_proxy import SOURCE_HOST
 from .tasks import Tasks
 
-# Far above the time that mixes need for their backlog once the faults have ended.
+# Far above the time that the servers need for their batches once the faults have ended.
 OUTBOX_TIMEOUT_S = 200
 MAX_FETCH_COUNT = 3
 CATCH_UP_TIMEOUT_S = 15
@@ -35,9 +35,12 @@ def settle_clients(
     commands = cluster.record.select(Command)
     submissions = [item for item in commands if item.name in ("send", "reply")]
     tasks = Tasks(cluster.record)
-    for name in {command.profile for command in submissions}:
+    departed = {departure.profile for departure in cluster.record.select(Departure)}
+    for name in {command.profile for command in submissions} - departed:
         tasks.spawn(partial(resolve_outbox, create_client(name)))
     tasks.join()
+    honest = set(cluster.servers) - set(cluster.byzantine_servers)
+    wait_until(lambda: not any(map(cluster.list_batches, honest)), OUTBOX_TIMEOUT_S)
     for client in readers:
         tasks.spawn(partial(complete_inbox, client))
     tasks.join()
@@ -110,7 +113,7 @@ def record_peer_blocks(cluster: Cluster) -> None:
 
 
 def scan_files(cluster: Cluster, addresses: list[str]) -> None:
-    """Searches the stopped servers', relays' and mixes' files for user data and panics."""
+    """Searches the stopped servers' and relays' files for user data and panics."""
     secrets = [text.encode() for text in (ADDRESS_DOMAIN, NOTE_PREFIX, SOURCE_HOST)]
     for address in addresses:
         digest = hashlib.sha256(address.encode())
@@ -129,12 +132,10 @@ def scan_files(cluster: Cluster, addresses: list[str]) -> None:
             if secret in content
         ]
 
-    paths = list_files("server-*/**/*", "relay-*/**/*", "mix-*/**/*")
+    paths = list_files("server-*/**/*", "relay-*/**/*")
     panics = [
         f"{path.parent.name}: {line}"
-        for path in list_files(
-            "server-*/output.log", "relay-*/output.log", "mix-*/output.log"
-        )
+        for path in list_files("server-*/output.log", "relay-*/output.log")
         for line in re.findall(".*panicked.*", path.read_text(errors="replace"))[:3]
     ]
     control_count = len(find_secrets(list_files("mail/**/*")[:10]))

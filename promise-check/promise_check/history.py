@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .period_files import format_log
-from .record import Command, Json, LoadOperation, Record, Run
+from .record import Command, Departure, Json, LoadOperation, Record, Run
+from .retention import Retention
 from .timeline import Timeline
 
 # Agreed time may be this far ahead of the clock.
@@ -64,14 +65,7 @@ class History:
         for restore in self.list_results("restore"):
             for request_id in restore.output["request_ids"]:
                 self._restored_profiles[request_id].add(restore.profile)
-        # Both by record id. A receipt is due within the slot after its own.
-        self.receipt_due_times_ms: dict[str, int] = {}
-        self.final_outcome_times_s: dict[str, float] = {}
-        for command, entry in self.iterate_outcomes():
-            if due_ms := entry.get("receipt_due_ms"):
-                self.receipt_due_times_ms.setdefault(entry["id"], due_ms)
-            if entry.get("final"):
-                self.final_outcome_times_s.setdefault(entry["id"], command.end_s)
+        self.departed_profiles = {x.profile for x in record.select(Departure)}
         self.load = record.select(LoadOperation)
         self.saved_records = self._collect_saved_records()
         # Each list is in the order of `saved_s`.
@@ -79,6 +73,8 @@ class History:
         for saved in sorted(self.saved_records.values(), key=lambda x: x.saved_s):
             self.records_by_log[saved.log].append(saved)
         self.expected_messages = self._collect_expected_messages()
+        receipts = [(x.period, x.saved_s) for x in self.saved_records.values()]
+        self.retention = Retention(self.run, self.timeline, receipts)
 
     def list_results(self, *names: str, profile: str | None = None) -> list[Command]:
         """Returns the commands with any of `names` that printed a result, by start time."""
@@ -100,6 +96,13 @@ class History:
                 later = (inbox for inbox in inboxes if inbox.start_s >= fetch.end_s)
                 if inbox := next(later, None):
                     yield fetch, inbox
+
+    def collect_final_inboxes(self) -> dict[str, Command]:
+        """Returns, by profile, the last listing if it followed every send and outbox."""
+        writes = (*self.submissions.values(), *self.list_results("outbox"))
+        last_end_s = max((command.end_s for command in writes), default=0)
+        inboxes = self.list_results("inbox")
+        return {item.profile: item for item in inboxes if item.start_s > last_end_s}
 
     def list_dismissed_inboxes(self, command: Command) -> list[Command]:
         """Returns the listings whose warnings the user had dismissed before `command`."""
@@ -140,6 +143,21 @@ class History:
             return False
         parent = self._find_request(submission.arguments[0])
         return not (parent and self.is_reply(parent))
+
+    def can_read(self, profile: str, submission: Command, period: int) -> bool:
+        """Returns whether the recipient `profile` has registered early enough for `period`."""
+        registrations = self.list_results("register", profile=profile)
+        return self.is_reply(submission) or any(
+            item.output["first_period"] <= period for item in registrations
+        )
+
+    def find_reply_mailbox(self, submission: Command) -> str | None:
+        """Returns the `request_id` of the mailbox, or None for the recipient's own mailbox."""
+        if not self.is_reply(submission):
+            return None
+        request = self._find_request(submission.arguments[0])
+        is_named = request is not None and "--named" in request.arguments
+        return None if is_named else submission.arguments[0]
 
     def _find_request(self, request_id: str) -> Command | None:
         request = self.saved_records.get(request_id)
@@ -189,18 +207,9 @@ class History:
             if not (submission := record.submission):
                 continue
             for profile in self.find_recipients(submission):
-                if self.is_reply(submission):
-                    request_id = submission.arguments[0]
-                    request = self._find_request(request_id)
-                    is_named = request is not None and "--named" in request.arguments
-                    mailbox = None if is_named else request_id
+                if self.can_read(profile, submission, record.period):
+                    mailbox = self.find_reply_mailbox(submission)
                     expected[profile].append(ExpectedMessage(record, mailbox))
-                    continue
-                registrations = self.list_results("register", profile=profile)
-                if any(
-                    x.output["first_period"] <= record.period for x in registrations
-                ):
-                    expected[profile].append(ExpectedMessage(record, None))
         return expected
 
 
@@ -213,16 +222,18 @@ def list_missing_messages(
         message.record
         for message in expected
         if message.record.id not in ids
-        and not any(has_warning(source, message) for source in warning_sources)
+        and not any(
+            has_warning(source, message.record.period, message.request_id)
+            for source in warning_sources
+        )
     ]
 
 
-def has_warning(command: Command, message: ExpectedMessage) -> bool:
-    period = message.record.period
+def has_warning(command: Command, period: int, request_id: str | None) -> bool:
     if "stored_warnings" not in command.output:
         return period in command.output.get("missed_periods", [])
     return any(
-        warning["request_id"] == message.request_id
+        warning["request_id"] == request_id
         and warning["first_period"] <= period <= warning["last_period"]
         for warning in command.output["stored_warnings"]
     )

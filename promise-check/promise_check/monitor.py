@@ -30,9 +30,20 @@ def sample_server(cluster: Cluster, index: int) -> None:
         with contextlib.suppress(OSError):
             page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
             memory_bytes = page_count * os.sysconf("SC_PAGE_SIZE")
-    state = cluster.get_status(index).get("state")
+    status = cluster.get_status(index)
+    mixing = status.get("mixing") or {}
     disk_bytes = measure_size(directory / "data") + measure_size(directory / "keys")
-    cluster.record.append(ServerSample(time_s, index, state, memory_bytes, disk_bytes))
+    cluster.record.append(
+        ServerSample(
+            time_s,
+            index,
+            status.get("state"),
+            memory_bytes,
+            disk_bytes,
+            len(mixing.get("batches", [])),
+            sorted({fault["server"] for fault in mixing.get("faults", [])}),
+        )
+    )
 
 
 def sample_host(cluster: Cluster) -> None:

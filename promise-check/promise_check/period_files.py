@@ -16,6 +16,9 @@ EXTENTS_PER_GROUP = 1024
 OWNER_TABLE_SIZE = 4 * EXTENTS_PER_GROUP
 GROUP_SIZE = OWNER_TABLE_SIZE + EXTENTS_PER_GROUP * EXTENT_SIZE
 ID_PREFIX_LENGTH = 16
+# The first numbers of the tables that are no periods; see docs/mixing.md.
+ENVELOPE_TABLE = 2**29
+MANIFEST_TABLE = 2**30
 ID_LABEL = b"qcf-v1-record-id"
 
 
@@ -34,9 +37,17 @@ def format_log(period: int, mailbox: int) -> str:
     return f"{period}/{mailbox}"
 
 
-def get_log_period(log: str) -> int:
-    """Returns the period with which the log is deleted. Bit 31 marks a notice archive."""
-    return int(log.split("/")[0]) % 2**31
+def get_log_table(log: str) -> int:
+    return int(log.split("/")[0])
+
+
+def get_log_period(log: str) -> int | None:
+    """Returns the period with which the log is deleted, or None for a log of envelopes.
+
+    Bit 30 marks manifests, and bit 31 a notice archive.
+    """
+    period = get_log_table(log) % MANIFEST_TABLE
+    return period if period < ENVELOPE_TABLE else None
 
 
 def read_logs(data_directory: Path) -> dict[str, list[str | None]]:

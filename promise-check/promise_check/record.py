@@ -23,8 +23,7 @@ class Run:
     period_ms: int
     relay_addresses: list[str]
     required_rules: list[str]
-    mix_count: int = 0
-    slot_s: int = 0
+    slot_s: int
 
     @property
     def fault_limit(self) -> int:
@@ -48,16 +47,14 @@ class Run:
     def get_period(self, time_s: float) -> int:
         return max(0, int(time_s * 1000 - self.schedule_start_ms) // self.period_ms)
 
-    def get_route(self, slot_end_ms: int) -> list[int]:
-        """Returns `entry(s)` and `exit(s)` of the last slot that ends by `slot_end_ms`."""
-        slot = (slot_end_ms - self.schedule_start_ms) // (self.slot_s * 1000) - 1
-        distance = 1 + slot // self.mix_count % (self.mix_count - 1)
-        return [slot % self.mix_count, (slot + distance) % self.mix_count]
-
-    def get_first_retained_period(self, time_s: float) -> int:
-        """Implements `retained(t)` of docs/protocol.md."""
-        open_period = self.get_period(time_s - self.closing_delay_s - 0.001)
-        return max(open_period - 1, self.get_period(time_s) - 2, 0)
+    def get_deletion_time_s(self, period: int) -> float:
+        """Returns when `period` leaves `retained(t)` of docs/protocol.md, without an extension."""
+        period_s = self.period_ms / 1000
+        return (
+            self.schedule_start_ms / 1000
+            + (period + 2) * period_s
+            + min(self.closing_delay_s, period_s)
+        )
 
 
 @dataclass
@@ -85,7 +82,8 @@ class Command:
         return self.arguments[self.arguments.index(name) + 1]
 
     def describe(self) -> str:
-        return f"`qcf {' '.join([self.name, *self.arguments[:3]])}` of {self.profile}"
+        arguments = [argument[:64] for argument in self.arguments[:3]]
+        return f"`qcf {' '.join([self.name, *arguments])}` of {self.profile}"
 
 
 @dataclass
@@ -104,7 +102,7 @@ class LoadOperation:
 
 @dataclass
 class Fault:
-    """An action on the process `index` of `role`, which is `server`, `relay` or `mix`."""
+    """An action on the process `index` of `role`, which is `server` or `relay`."""
 
     time_s: float
     action: str
@@ -122,6 +120,17 @@ class ServerSample:
     state: str | None
     memory_bytes: int | None
     disk_bytes: int
+    unfinished_batch_count: int = 0
+    # The servers to which it attributes an invalid proof.
+    blamed_servers: list[int] = field(default_factory=list)
+
+
+@dataclass
+class Departure:
+    """The `profile` was deleted once its only send was accepted."""
+
+    time_s: float
+    profile: str
 
 
 @dataclass
@@ -191,6 +200,7 @@ ENTRY_TYPES = {
         LoadOperation,
         Fault,
         ServerSample,
+        Departure,
         HostSample,
         Disk,
         FileScan,

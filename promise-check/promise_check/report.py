@@ -6,7 +6,7 @@ from statistics import median
 
 from .history import History
 from .record import HostSample, Record
-from .rules import NOT_COVERED, RULES
+from .rules import NOT_COVERED, RULES, Rule
 from .verdict import Verdict
 
 MAX_PRINTED_FINDING_COUNT = 4
@@ -28,10 +28,10 @@ class Report:
         return not any(map(self.is_failure, self.verdicts))
 
 
-def judge_record(record: Record) -> Report:
+def judge_record(record: Record, rules: list[Rule] = RULES) -> Report:
     history = History(record)
-    verdicts = {rule.name: Verdict(history) for rule in RULES}
-    for rule in RULES:
+    verdicts = {rule.name: Verdict(history) for rule in rules}
+    for rule in rules:
         rule.check(history, verdicts[rule.name])
     return Report(history, verdicts)
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from . import evidence
 from .client import Client
-from .cluster import SLOT_S, Cluster, ClusterError
+from .cluster import Cluster, ClusterError
 from .load import Load
 from .monitor import start_monitor
 from .record import RecordWriter, Run, ScenarioError
@@ -27,7 +27,11 @@ COMMON_RULES = [
     "prefix",
     "shares",
     "outbox",
-    "accepted",
+    "acceptances",
+    "exactly_once",
+    "departures",
+    "batches",
+    "blame",
     "availability",
     "stalls",
     "files",
@@ -37,6 +41,7 @@ COMMON_RULES = [
     "threads",
 ]
 LOAD_RULES = ["load_reads", "load_outcomes", "load_service", "slot_stalls"]
+SLOT_S = 1
 # Users for each send a second of the load, so that a mailbox gets under 10 records a second.
 USERS_PER_LOAD_RATE = 200
 
@@ -60,6 +65,7 @@ class Options:
     sends_per_s: float
     server_count: int | None
     load_per_s: int
+    base_port: int | None
 
 
 class Context:
@@ -86,12 +92,11 @@ class Context:
         )
 
     def create_proxy(self, round_trip_s: float, bits_per_s: float = 2e6) -> SocksProxy:
-        """Gateways and mixes are reachable too, so that dialing one shows in the record."""
+        """Gateways are reachable too, so that dialing one shows in the record."""
         config = self.cluster.read_network()["genesis"]["config"]
         members = config["roster"]["members"]
         gateways = [member["descriptor"]["gateway_address"] for member in members]
-        mixes = [mix["address"] for mix in config["parameters"]["mixes"]]
-        destinations = {*gateways, *mixes, *self.cluster.relay_addresses}
+        destinations = {*gateways, *self.cluster.relay_addresses}
         return SocksProxy(self.cluster.record, destinations, round_trip_s, bits_per_s)
 
     def draw_servers(self, count: int) -> list[int]:
@@ -114,7 +119,13 @@ def record_scenario(scenario: Scenario, options: Options, directory: Path) -> Pa
         options.server_count or scenario.server_count,
     )
     user_count = max(scenario.user_count, USERS_PER_LOAD_RATE * options.load_per_s)
-    cluster.create(user_count, scenario.period_s, scenario.record_difficulty)
+    cluster.create(
+        f"--users={user_count}",
+        f"--period-s={scenario.period_s}",
+        f"--record-difficulty={scenario.record_difficulty}",
+        f"--slot-s={SLOT_S}",
+        *([f"--base-port={options.base_port}"] if options.base_port else []),
+    )
     try:
         context = Context(cluster, directory, options.seed)
         run_workload(scenario, options, context)
@@ -140,7 +151,6 @@ def run_workload(scenario: Scenario, options: Options, context: Context) -> None
             schedule["period_ms"],
             cluster.relay_addresses,
             [*COMMON_RULES, *scenario.required_rules, *load_rules],
-            len(cluster.mixes),
             SLOT_S,
         )
     )

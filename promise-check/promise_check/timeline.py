@@ -12,7 +12,6 @@ SERVICE_DELAY_S = 5
 MARGIN_S = 1
 STARVED_FSYNC_S = 0.5
 RETURN_ACTIONS = ("start", "resume", "heal")
-MIX_COMMANDS = ("send", "reply", "codename")
 
 
 @dataclass(frozen=True)
@@ -42,49 +41,27 @@ class Timeline:
         faulty = [self._list_faulty_intervals(i, "kill pause isolate") for i in servers]
         stopped_relays = [self.list_stops("relay", i, "kill pause") for i in relays]
         unreadable = [self._list_unreadable_intervals(index) for index in servers]
-        self.mixes = list(range(run.mix_count))
-        self._mix_stops = [self.list_stops("mix", i, "kill pause") for i in self.mixes]
-        self._mix_disk_losses = [
-            self.list_stops("mix", index, "wipe restore") for index in self.mixes
-        ]
         # No quorum of servers is running and connected.
         self.outages = find_coverage(stopped, run.fault_limit + 1)
         relay_outages = find_coverage(stopped_relays, len(relays))
-        self._excess_faults = add_margins(
+        self.excess_faults = add_margins(
             find_coverage(faulty, run.fault_limit + 1) + relay_outages
         )
-        self._excess_mix_faults = add_margins(find_coverage(self._mix_stops, 2))
         self._read_outages = add_margins(
             find_coverage(unreadable, run.server_count) + relay_outages
         )
 
-    def is_service_expected(self, name: str, start_s: float, end_s: float) -> bool:
-        """Returns whether the faults left the command `name` no excuse to fail."""
-        faults = self._list_excess_faults(name)
-        return not any(item.overlaps(start_s, end_s) for item in faults)
+    def is_service_expected(self, start_s: float, end_s: float) -> bool:
+        """Returns whether the faults left a command no excuse to fail."""
+        return not any(item.overlaps(start_s, end_s) for item in self.excess_faults)
 
     def has_readable_server(self, start_s: float, end_s: float) -> bool:
         """Returns whether a relay and an honest server with its disk ran throughout."""
         return not any(item.overlaps(start_s, end_s) for item in self._read_outages)
 
-    def has_stopped_mix(self, mixes: list[int], start_s: float, end_s: float) -> bool:
-        stops = (stop for index in mixes for stop in self._mix_stops[index])
-        return any(stop.overlaps(start_s - SERVICE_DELAY_S, end_s) for stop in stops)
-
-    def has_lost_mix_disk(self, mixes: list[int], start_s: float, end_s: float) -> bool:
-        losses = (loss for index in mixes for loss in self._mix_disk_losses[index])
-        return any(loss.overlaps(start_s, end_s) for loss in losses)
-
-    def may_delay_send(self, mixes: list[int], start_s: float, end_s: float) -> bool:
-        """Returns whether a fault can have delayed a step that needs `mixes`."""
-        is_service_expected = self.is_service_expected("send", start_s, end_s)
-        return not is_service_expected or self.has_stopped_mix(mixes, start_s, end_s)
-
-    def clip_to_service(
-        self, name: str, start_s: float, end_s: float
-    ) -> Interval | None:
+    def clip_to_service(self, start_s: float, end_s: float) -> Interval | None:
         """Returns the part of a command before any excess fault, if it began in service."""
-        for item in self._list_excess_faults(name):
+        for item in self.excess_faults:
             if item.overlaps(start_s, end_s):
                 end_s = item.start_s
         return Interval(start_s, end_s) if start_s < end_s else None
@@ -128,10 +105,6 @@ class Timeline:
             ),
             default=math.inf,
         )
-
-    def _list_excess_faults(self, name: str) -> list[Interval]:
-        needs_mixes = name in MIX_COMMANDS
-        return self._excess_faults + (self._excess_mix_faults if needs_mixes else [])
 
     def _list_unreadable_intervals(self, index: int) -> list[Interval]:
         stops = self.list_stops("server", index, "kill pause")

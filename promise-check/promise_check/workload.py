@@ -4,6 +4,7 @@ import itertools
 import random
 import signal
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from .client import ADDRESS_DOMAIN, Client
@@ -18,8 +19,12 @@ SYNC_PROBABILITY = 0.3
 # A command takes about half of this, so a kill falls in any of its steps.
 MAX_KILL_DELAY_S = 1.0
 # A send also waits for its slot and its receipt.
-MAX_SEND_KILL_DELAY_S = 3.0
+MAX_SEND_KILL_DELAY_S = 6.0
 NO_WAIT_PROBABILITY = 0.1
+DEPARTURE_PROBABILITY = 0.2
+LONG_NOTE_PROBABILITY = 0.1
+# For notes of two to four records.
+FILLER_LENGTHS = (350, 600, 850)
 UNREGISTERED_ADDRESS = f"unregistered@{ADDRESS_DOMAIN}"
 
 
@@ -38,6 +43,7 @@ class Workload:
         self._create_client = create_client
         self._random = random.Random(seed)
         self._newcomer_numbers = itertools.count()
+        self._visitor_numbers = itertools.count()
         self._request_ids: list[str] = []
         self._senders = [create_client(f"sender-{n}") for n in range(SENDER_COUNT)]
         self._source = create_client("source")
@@ -68,19 +74,29 @@ class Workload:
         for client in (*others, self._source, self._registered_source):
             self.tasks.repeat(partial(self._fetch, client, True), 1)
 
+    def send_and_depart(self, filler_length: int = 0) -> Command:
+        """A new source writes to a registered address, and is gone for good once accepted."""
+        client = self._create_client(f"visitor-{next(self._visitor_numbers)}")
+        recipient = self._random.choice(self.registered_readers)
+        return client.send_and_depart(recipient.address, filler_length)
+
     def _open_conversations(self) -> None:
         for client in self.registered_readers:
             require_success(client.register())
         reporter = self._reporters[0]
-        for client, is_named in (
+        sources = (
             (self._source, False),
             (self._source, False),
             (self._registered_source, False),
             (self._registered_source, True),
             (self._watcher, False),
-        ):
-            request = require_success(client.send(reporter.address, is_named=is_named))
-            self._request_ids.append(request.output["id"])
+        )
+        with ThreadPoolExecutor(len(sources)) as pool:
+            requests = [
+                pool.submit(client.send, reporter.address, is_named=is_named)
+                for client, is_named in sources
+            ]
+        self._request_ids = [require_success(x.result()).output["id"] for x in requests]
         require_success(reporter.fetch())
 
     def _draw_kill_delay(self, max_delay_s: float = MAX_KILL_DELAY_S) -> float | None:
@@ -88,20 +104,29 @@ class Workload:
             return None
         return self._random.uniform(0.01, max_delay_s)
 
+    def _draw_send_kill_delay(self) -> float | None:
+        """Half of the kills fall around the upload, which is a small part of a send."""
+        max_delays_s = (MAX_KILL_DELAY_S, MAX_SEND_KILL_DELAY_S)
+        return self._draw_kill_delay(self._random.choice(max_delays_s))
+
     def _send_request(self) -> None:
+        is_long = self._random.random() < LONG_NOTE_PROBABILITY
+        filler_length = self._random.choice(FILLER_LENGTHS) if is_long else 0
+        if self._random.random() < DEPARTURE_PROBABILITY:
+            self.send_and_depart(filler_length)
+            return
         addresses = [client.address for client in self.registered_readers]
         address = self._random.choice([*addresses, UNREGISTERED_ADDRESS])
         self._random.choice(self._senders).send(
             address,
-            self._draw_kill_delay(MAX_SEND_KILL_DELAY_S),
+            self._draw_send_kill_delay(),
             is_waiting=self._random.random() >= NO_WAIT_PROBABILITY,
+            filler_length=filler_length,
         )
 
     def _send_reply(self) -> None:
         request_id = self._random.choice(self._request_ids)
-        self._reporters[0].reply(
-            request_id, self._draw_kill_delay(MAX_SEND_KILL_DELAY_S)
-        )
+        self._reporters[0].reply(request_id, self._draw_send_kill_delay())
 
     def _fetch(self, client: Client, is_success_expected: bool) -> None:
         has_sync = self._random.random() < SYNC_PROBABILITY

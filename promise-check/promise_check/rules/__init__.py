@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from ..history import History
 from ..verdict import Verdict
 from . import (
+    acceptance,
     codenames,
     completeness,
     durability,
@@ -44,7 +45,6 @@ RULES = [
     Rule("P3", "sizes", privacy.check_send_sizes),
     Rule("P4", "shares", registration.check_shares),
     Rule("P5", "outbox", writes.check_outboxes),
-    Rule("P5", "accepted", writes.check_accepted_sends),
     Rule("P5", "search", writes.check_searches),
     Rule("P5", "refusals", writes.check_refusals),
     Rule("P5", "outage", writes.check_outages),
@@ -62,6 +62,12 @@ RULES = [
     Rule("P8", "devices", registration.check_devices),
     Rule("P9", "slots", mixing.check_slot_ends),
     Rule("P9", "order", mixing.check_order),
+    Rule("P10", "acceptances", acceptance.check_acceptances),
+    Rule("P10", "exactly_once", acceptance.check_single_delivery),
+    Rule("P10", "departures", acceptance.check_departures),
+    Rule("P10", "interrupted", acceptance.check_interrupted_sends),
+    Rule("P10", "batches", acceptance.check_batches),
+    Rule("Servers", "blame", acceptance.check_blame),
     Rule("Servers", "recovery", servers.check_recovery),
     Rule("Servers", "exits", servers.check_exits),
     Rule("Servers", "blocks", servers.check_peer_blocks),
@@ -76,4 +82,5 @@ NOT_COVERED = [
     ("P4", "that f servers cannot derive a key"),
     ("P8", "that no certificate for named requests is issued without a notice"),
     ("P9", "an observer's advantage, which `qcf-lab audit` measures"),
+    ("P10", "that every record has paid its work, since cover looks the same"),
 ]

@@ -158,7 +158,7 @@ def check_warnings(history: History, verdict: Verdict) -> None:
             for period in set(periods) - set(reported_s):
                 reported_s[period] = command.end_s
                 verdict.expect(
-                    period < history.run.get_first_retained_period(end_s),
+                    period < history.retention.get_first_required_period(end_s),
                     command.end_s,
                     f"{command.describe()} gives up on the retained period {period}",
                 )

@@ -85,7 +85,7 @@ def check_final_disks(history: History, verdict: Verdict) -> None:
     end_s = history.commands[-1].end_s
     verdict.expect(not unread, end_s, f"the disks of servers {unread} were not read")
     for disk in disks:
-        first_period = history.run.get_first_retained_period(disk.time_s)
+        first_period = history.retention.get_first_required_period(disk.time_s)
         for record in history.saved_records.values():
             if record.period >= first_period:
                 stored = disk.logs.get(record.log, [])[record.position :][:1]
@@ -101,9 +101,10 @@ def check_final_disks(history: History, verdict: Verdict) -> None:
                 f"server {disk.index} has not repaired log {log}",
             )
             # A period's file is removed at the first snapshot after its deletion.
+            period = get_log_period(log)
             verdict.expect(
-                get_log_period(log)
-                >= history.run.get_first_retained_period(disk.time_s - 15),
+                period is None
+                or disk.time_s - 15 < history.retention.get_latest_deletion_s(period),
                 disk.time_s,
                 f"server {disk.index} holds log {log} 15 s after its deletion",
             )
@@ -113,20 +114,15 @@ def check_delivery(history: History, verdict: Verdict) -> None:
     check_message_contents(history, verdict)
     for profile in history.profiles:
         check_single_delivery(history, verdict, profile)
-    # The profiles that fetch after the last submission must have everything.
-    last_end_s = max((x.end_s for x in history.submissions.values()), default=0)
-    last_end_s = max([last_end_s, *(x.end_s for x in history.list_results("outbox"))])
-    inboxes = {item.profile: item for item in history.list_results("inbox")}
-    for profile, inbox in inboxes.items():
-        if inbox.start_s > last_end_s:
-            expected = history.expected_messages[profile]
-            missing = list_missing_messages(inbox, expected, [inbox])
-            verdict.expect(
-                not missing,
-                inbox.start_s,
-                f"the final inbox of {profile} lacks {len(missing)} of {len(expected)} "
-                f"messages without a warning: {[x.describe() for x in missing[:2]]}",
-            )
+    for profile, inbox in history.collect_final_inboxes().items():
+        expected = history.expected_messages[profile]
+        missing = list_missing_messages(inbox, expected, [inbox])
+        verdict.expect(
+            not missing,
+            inbox.start_s,
+            f"the final inbox of {profile} lacks {len(missing)} of {len(expected)} "
+            f"messages without a warning: {[x.describe() for x in missing[:2]]}",
+        )
 
 
 def check_message_contents(history: History, verdict: Verdict) -> None:

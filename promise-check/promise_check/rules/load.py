@@ -8,13 +8,12 @@ from itertools import accumulate
 from ..history import History
 from ..period_files import ID_PREFIX_LENGTH, format_log
 from ..record import Disk
-from ..routes import Upload
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
 from .service import STALL_LIMIT_S
 from .writes import TIMEOUTS_S, collect_logged_id_prefixes
 
-# A slot's exit must also get past the silent servers that it asks first.
+# A batch must also get past the silent servers whose turn comes first.
 SLOT_STALL_LIMIT_S = 2 * STALL_LIMIT_S
 
 
@@ -41,7 +40,9 @@ def check_reads(history: History, verdict: Verdict) -> None:
             start, end = item["start"], item["end"]
             subject = f"a {fetch.outcome} fetch of {log}#{start}..{end}"
             content = logs.get(log, b"")
-            is_retained = item["period"] >= history.run.get_first_retained_period(end_s)
+            is_retained = item["period"] >= history.retention.get_first_required_period(
+                end_s
+            )
             if is_retained or end * size <= len(content):
                 digest = hashlib.sha256(content[start * size : end * size]).hexdigest()
                 verdict.expect(
@@ -76,16 +77,13 @@ def check_outcomes(history: History, verdict: Verdict) -> None:
         subject = f"the {operation.outcome} record {upload['id'][:8]}"
         if operation.outcome == "refused":
             verdict.expect(not is_logged, end_s, f"{subject} is in a log")
-            continue
-        envelope = Upload.from_load(history, operation)
-        is_valid = operation.outcome == "saved" or envelope.may_lose_receipt(
-            upload["period"], is_logged
-        )
-        if not (upload["is_accepted"] or is_logged):
-            is_valid = is_valid or envelope.may_be_interrupted()
-        verdict.expect(
-            is_valid, start_s, f"{subject} got no receipt: {operation.error}"
-        )
+            verdict.expect(not upload["is_accepted"], end_s, f"{subject} was accepted")
+        else:
+            verdict.expect(
+                operation.outcome == "saved",
+                start_s,
+                f"{subject} got no receipt: {operation.error}",
+            )
 
 
 def check_slot_stalls(history: History, verdict: Verdict) -> None:
@@ -101,14 +99,14 @@ def check_slot_stalls(history: History, verdict: Verdict) -> None:
             first_receipts_s.setdefault(upload["slot_end_ms"], send.end_s)
     longest_s = 0.0
     for slot_end_ms, receipt_s in first_receipts_s.items():
-        route, end_s = history.run.get_route(slot_end_ms), slot_end_ms / 1000
-        if not history.timeline.may_delay_send(route, end_s, receipt_s):
+        end_s = slot_end_ms / 1000
+        if history.timeline.is_service_expected(end_s, receipt_s):
             longest_s = max(longest_s, receipt_s - end_s)
             verdict.expect_in_time(
                 receipt_s - end_s <= SLOT_STALL_LIMIT_S,
                 end_s,
                 receipt_s,
-                f"a slot of the mixes {route} had no receipt for {receipt_s - end_s:.1f} s",
+                f"a slot had no receipt for {receipt_s - end_s:.1f} s",
             )
     verdict.notes.append(f"longest wait {longest_s:.2f} s")
 
@@ -118,13 +116,7 @@ def check_service(history: History, verdict: Verdict) -> None:
     longest_s = {"send": 0.0, "fetch": 0.0}
     for operation in history.load:
         start_s, end_s = operation.start_s, operation.end_s
-        if operation.outcome == "unknown" and Upload.from_load(
-            history, operation
-        ).has_lost_disk(is_logged=True):
-            continue
-        if in_service := history.timeline.clip_to_service(
-            operation.name, start_s, end_s
-        ):
+        if in_service := history.timeline.clip_to_service(start_s, end_s):
             duration_s = in_service.end_s - start_s
             longest_s[operation.name] = max(longest_s[operation.name], duration_s)
             verdict.expect_in_time(

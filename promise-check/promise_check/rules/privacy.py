@@ -19,7 +19,11 @@ def check_send_sizes(history: History, verdict: Verdict) -> None:
     Hedging adds calls at random, so pairs within one group give the expected rate of equality.
     """
     addresses = {x.arguments[0] for x in history.commands if x.name == "register"}
-    sends = [send for send in history.list_results("send") if send.exit_code == 0]
+    sends = [
+        send
+        for send in history.list_results("send")
+        if send.exit_code == 0 and send.output.get("record_count", 1) == 1
+    ]
     mixed_pairs: list[bool] = []
     uniform_pairs: list[bool] = []
     for first, second in pairwise(sends):

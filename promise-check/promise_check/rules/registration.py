@@ -17,7 +17,9 @@ def check_shares(history: History, verdict: Verdict) -> None:
         verdict.expect(
             not accused, command.end_s, f"{subject} names the honest servers {accused}"
         )
-        first_period = run.get_first_retained_period(command.end_s + MAX_CLOCK_LEAD_S)
+        first_period = history.retention.get_first_required_period(
+            command.end_s + MAX_CLOCK_LEAD_S
+        )
         verdict.expect(
             output["first_period"] <= first_period,
             command.end_s,
@@ -82,7 +84,7 @@ def check_devices(history: History, verdict: Verdict) -> None:
             and item.profile != listing.profile
             and item.end_s < fresh[-1].start_s
             and item.output["last_period"]
-            >= history.run.get_first_retained_period(end_s)
+            >= history.retention.get_first_required_period(end_s)
             for item in registrations
         )
         count = sum(not device["is_own"] for device in listing.output["devices"])

@@ -5,7 +5,6 @@ from itertools import pairwise
 
 from ..history import History
 from ..record import Command
-from ..routes import Upload
 from ..timeline import Interval, find_coverage
 from ..verdict import Verdict
 from .completeness import has_expired_keys
@@ -27,7 +26,7 @@ def check_availability(history: History, verdict: Verdict) -> None:
                 *times_s,
                 f"{command.describe()} ran for {command.end_s - command.start_s:.1f} s",
             )
-        if history.timeline.is_service_expected(command.name, *times_s):
+        if history.timeline.is_service_expected(*times_s):
             may_be_stale = (
                 not command.is_success_expected
                 or is_overtaken_by_renewal(history, command)
@@ -39,9 +38,6 @@ def check_availability(history: History, verdict: Verdict) -> None:
                 exit_codes = (4,)
             elif has_exhausted_short_budget(command):
                 exit_codes = (0, 1, 5)
-            elif command.output.get("outcome") == "unknown":
-                upload = Upload.from_command(history, command, command.output["id"])
-                exit_codes = (4,) if upload.has_lost_disk(is_logged=True) else (0,)
             cause = command.output.get("reason") or command.output.get("error") or ""
             verdict.expect_in_time(
                 command.exit_code in exit_codes,
@@ -93,17 +89,16 @@ def check_stalls(history: History, verdict: Verdict) -> None:
             if command.name in names
             and not command.is_killed
             and "--no-wait" not in command.arguments
+            # A note of several records waits for as many slots.
+            and command.output.get("record_count", 1) == 1
             and command.link_round_trip_s is None
         ]
         longest_s = 0.0
         for gap in find_gaps(history, commands):
             duration_s = gap.end_s - gap.start_s
             if subject == "receipt":
-                # Receipts come once in a slot, and a stopped mix costs two more slots.
-                has_stopped_mix = history.timeline.has_stopped_mix(
-                    history.timeline.mixes, gap.start_s, gap.end_s
-                )
-                duration_s -= history.run.slot_s * (3 if has_stopped_mix else 1)
+                # Receipts come once in a slot.
+                duration_s -= history.run.slot_s
             longest_s = max(longest_s, duration_s)
             verdict.expect_in_time(
                 duration_s <= STALL_LIMIT_S,
@@ -129,9 +124,7 @@ def find_gaps(history: History, commands: list[Command]) -> list[Interval]:
         interval
         for command in commands
         if (
-            interval := history.timeline.clip_to_service(
-                command.name, command.start_s, command.end_s
-            )
+            interval := history.timeline.clip_to_service(command.start_s, command.end_s)
         )
     ]
     ends_s = [0, *sorted(x.end_s for x in successes), math.inf]

@@ -2,8 +2,7 @@
 
 from ..history import READ_COMMANDS, History
 from ..period_files import ID_PREFIX_LENGTH
-from ..record import Command, Disk, Json, LoadOperation
-from ..routes import Upload
+from ..record import Command, Disk, LoadOperation
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
 from .service import PROCESS_OVERHEAD_S, has_exhausted_short_budget
@@ -12,6 +11,8 @@ from .service import PROCESS_OVERHEAD_S, has_exhausted_short_budget
 TIMEOUTS_S = {"fetch": 12, "sync": 12, "send": 27, "reply": 27}
 # A send that starts without a quorum ends in its first step.
 REFUSAL_TIMEOUT_S = 12
+# docs/sending.md: an accepted send waits this long beyond the time at which its receipt is due.
+RECEIPT_WAIT_S = 120
 # docs/reading.md: the download of a reply mailbox starts up to this long after the call.
 REPLY_START_WINDOW_S = 3
 
@@ -19,15 +20,18 @@ REPLY_START_WINDOW_S = 3
 def check_outboxes(history: History, verdict: Verdict) -> None:
     """The last outbox of each profile has a final outcome that agrees with all else."""
     outboxes = {item.profile: item for item in history.list_results("outbox")}
-    outcomes, id_prefixes = {}, collect_logged_id_prefixes(history)
+    outcomes = {
+        send.output["id"]: send.output["outcome"]
+        for send in history.list_results("send")
+        if send.profile in history.departed_profiles
+    }
     for outbox in outboxes.values():
-        first_period = history.run.get_first_retained_period(outbox.end_s)
+        first_period = history.retention.get_first_required_period(outbox.end_s)
         for entry in outbox.output["entries"]:
             outcomes[entry["id"]] = entry["outcome"]
             verdict.expect(
                 entry["outcome"] != "unknown"
-                or (entry["final"] and entry["period"] < first_period)
-                or (entry["final"] and may_stay_unknown(history, entry, id_prefixes)),
+                or (entry["final"] and entry["period"] < first_period),
                 outbox.end_s,
                 f"the outbox of {outbox.profile} leaves {entry['id'][:8]} unknown",
             )
@@ -49,26 +53,11 @@ def check_outboxes(history: History, verdict: Verdict) -> None:
         )
 
 
-def may_stay_unknown(
-    history: History, entry: Json, id_prefixes: set[str | None]
-) -> bool:
-    """Honest mixes lose no receipt. So the slot has expired, or its entry never got the
-    envelope, because the sender was killed or a fault outlasted the slot."""
-    send = history.submissions.get(entry.get("note") or "")
-    if send is None:
-        return False
-    upload = Upload.from_command(history, send, entry["id"])
-    is_logged = entry["id"][:ID_PREFIX_LENGTH] in id_prefixes
-    return upload.may_lose_receipt(entry["period"], is_logged) or (
-        not is_logged and (send.is_killed or upload.may_be_interrupted())
-    )
-
-
 def check_searches(history: History, verdict: Verdict) -> None:
     """A search saves exactly those records of retained periods that are in a log."""
     id_prefixes = collect_logged_id_prefixes(history)
     end_s = max((disk.time_s for disk in history.record.select(Disk)), default=0)
-    first_period = history.run.get_first_retained_period(end_s)
+    first_period = history.retention.get_first_required_period(end_s)
     for search in history.list_results("outbox --search"):
         for entry in search.output["entries"]:
             is_logged = entry["id"][:ID_PREFIX_LENGTH] in id_prefixes
@@ -78,22 +67,6 @@ def check_searches(history: History, verdict: Verdict) -> None:
                 search.end_s,
                 f"a search of {search.profile} calls {entry['id'][:8]} {entry['outcome']}, "
                 f"which is in {'a' if is_logged else 'no'} log",
-            )
-
-
-def check_accepted_sends(history: History, verdict: Verdict) -> None:
-    """No kill or pause of a mix loses an envelope that it has acknowledged."""
-    id_prefixes = collect_logged_id_prefixes(history)
-    for command, entry in history.iterate_outcomes():
-        if entry.get("is_accepted"):
-            send = history.submissions.get(entry.get("note") or "", command)
-            verdict.expect(
-                entry["id"] in history.saved_records
-                or Upload.from_command(history, send, entry["id"]).may_lose_receipt(
-                    entry["period"], entry["id"][:ID_PREFIX_LENGTH] in id_prefixes
-                ),
-                command.end_s,
-                f"a mix accepted {entry['id'][:8]} of {command.profile}, which got no receipt",
             )
 
 
@@ -145,7 +118,7 @@ def check_stale_reads(history: History, verdict: Verdict) -> None:
     timeline = history.timeline
     for read, has_result in reads:
         times_s = (read.start_s, read.end_s)
-        is_in_service = timeline.is_service_expected(read.name, *times_s)
+        is_in_service = timeline.is_service_expected(*times_s)
         if timeline.has_readable_server(*times_s) and not is_in_service:
             verdict.expect_in_time(
                 has_result,
@@ -169,6 +142,9 @@ def check_timeouts(history: History, verdict: Verdict) -> None:
                 and start_s > outage.start_s + MARGIN_S
             ):
                 limit_s = REFUSAL_TIMEOUT_S
+            elif command.output.get("is_accepted"):
+                due_s = (command.output["receipt_due_ms"] or 0) / 1000
+                limit_s = round(max(due_s - start_s, 0) + RECEIPT_WAIT_S)
             deadline_s = start_s + limit_s + PROCESS_OVERHEAD_S
             if command.end_s > outage.start_s and deadline_s < outage.end_s:
                 verdict.expect_in_time(

@@ -4,29 +4,42 @@ from functools import partial
 
 from ..scenario import Scenario
 from . import (
+    batches,
     byzantine,
     codenames,
     crashes,
     damage,
     links,
-    mixes,
     partitions,
     periods,
     roster,
 )
 
 REFERENCE_USER_COUNT = 2_000_000
-OUTAGE_RULES = ("outage", "stale", "recovery")
+OUTAGE_RULES = ("outage", "stale", "recovery", "interrupted")
 BYZANTINE_RULES = ("growth", "lies")
 
 SCENARIOS = {
     scenario.name: scenario
     for scenario in (
-        Scenario("short", crashes.apply_one_of_each, 4, ("recovery", "complete")),
+        Scenario(
+            "short",
+            crashes.apply_one_of_each,
+            4,
+            ("recovery", "complete", "interrupted"),
+        ),
         Scenario("crashes", crashes.apply_tolerated_faults, 7, ("recovery", "sizes")),
         Scenario("outages", crashes.apply_outages, 10, (*OUTAGE_RULES, "timeouts")),
-        Scenario("mixes", mixes.apply_mix_faults, 4, ("recovery",)),
-        Scenario("mix_disks", mixes.lose_mix_disks, 4),
+        Scenario("batches", batches.apply_stage_faults, 7, ("recovery", "interrupted")),
+        Scenario("keys", batches.apply_key_faults, 7, ("recovery",)),
+        Scenario(
+            "long_outage",
+            batches.apply_long_outage,
+            4,
+            OUTAGE_RULES,
+            user_count=1000,
+            period_s=periods.PERIOD_S,
+        ),
         Scenario(
             "partitions", partitions.apply_partitions, 7, (*OUTAGE_RULES, "timeouts")
         ),
@@ -43,6 +56,7 @@ SCENARIOS = {
         Scenario("links", links.use_slow_links, 4, ("proxy",)),
         Scenario("codenames", codenames.restore_threads, 4, ("restore", "recovery")),
         Scenario("lies", byzantine.apply_lying_modes, 7, (*BYZANTINE_RULES, "blocks")),
+        Scenario("mixing_lies", byzantine.apply_mixing_modes, 7, BYZANTINE_RULES),
         Scenario(
             "recovery",
             byzantine.recover_beside_byzantine_servers,

@@ -22,6 +22,20 @@ LYING_MODES = [
     "flood",
     "garbage",
 ]
+MIXING_MODES = [
+    "forge_hop",
+    "repeat_row",
+    "equivocate_hop",
+    "forge_attestation",
+    "forge_decryption_share",
+    "forge_check_share",
+    "forge_plaintext",
+    "withhold_mixing",
+    "trickle_mixing",
+    "false_complaint",
+    "forge_acceptance",
+    "forge_manifest",
+]
 RECOVERY_MODES = ["stale_read", "truncate_read", "withhold", "exhaust"]
 HOSTILE_MODES = ["exhaust", "forge_certificate", "flood_records", "invalid_block"]
 LYING_MODE_DURATION_S = 8
@@ -35,6 +49,14 @@ def apply_lying_modes(context: Context) -> None:
     cluster.corrupt(context.draw_servers(cluster.fault_limit))
     for mode in LYING_MODES:
         cluster.set_byzantine_mode(mode)
+        time.sleep(LYING_MODE_DURATION_S)
+
+
+def apply_mixing_modes(context: Context) -> None:
+    cluster = context.cluster
+    cluster.corrupt(context.draw_servers(cluster.fault_limit))
+    for mode in MIXING_MODES:
+        cluster.set_byzantine_mode(mode, "mixing_mode")
         time.sleep(LYING_MODE_DURATION_S)
 
 

@@ -51,7 +51,6 @@ def apply_one_of_each(context: Context) -> None:
     restart_servers(cluster, indexes, 4, partial(cluster.wipe, indexes))
     pause_servers(cluster, context.draw_servers(limit), 4)
     restart_processes(cluster, "relay", [0], 2)
-    restart_processes(cluster, "mix", [0], 1)
     pause_servers(cluster, context.draw_servers(limit + 1), 4)
     restart_servers(cluster, cluster.servers, 1, partial(flip_record_bits, context))
 

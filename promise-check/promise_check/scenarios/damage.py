@@ -3,7 +3,14 @@
 import time
 
 from ..cluster import ClusterError
-from ..period_files import RECORD_SIZE, read_frames
+from ..period_files import (
+    ENVELOPE_TABLE,
+    MANIFEST_TABLE,
+    RECORD_SIZE,
+    format_log,
+    get_log_table,
+    read_frames,
+)
 from ..scenario import Context
 from ..workload import require_success
 
@@ -18,11 +25,12 @@ FILE_PATTERNS = [
 
 
 def flip_record_bits(context: Context, log: str | None = None) -> None:
-    """Damages the record at position i of `log` on server i. The default is the longest log."""
+    """Damages the record at position i of `log` on server i. The default is the longest mailbox."""
     cluster = context.cluster
     for index in cluster.servers:
         frames = list(read_frames(cluster.get_directory(index) / "data"))
-        log = log or max(frames, key=lambda frame: frame.position).log
+        records = [x for x in frames if get_log_table(x.log) < ENVELOPE_TABLE]
+        log = log or max(records, key=lambda frame: frame.position).log
         frames = [frame for frame in frames if frame.log == log]
         frame = frames[index % len(frames)]
         bit_offset = 8 * frame.offset + context.random.randrange(8 * RECORD_SIZE)
@@ -38,6 +46,7 @@ def flip_bits(context: Context) -> None:
     requests = [sender.send(reader.address) for _ in range(len(cluster.servers) + 2)]
     time.sleep(SNAPSHOT_WAIT_S)
     flip_record_bits(context, f"0/{require_success(requests[0]).output['mailbox']}")
+    flip_record_bits(context, format_log(MANIFEST_TABLE, 0))
     reader.fetch()
     time.sleep(5)
     for pattern in FILE_PATTERNS:

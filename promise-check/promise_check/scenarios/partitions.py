@@ -1,4 +1,4 @@
-"""Servers that are cut off from their peers, and still answer relays and mixes."""
+"""Servers that are cut off from their peers, and still answer relays."""
 
 import time
 

@@ -5,7 +5,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from ..record import Command, Record
-from ..report import judge_record
+from ..report import Report, judge_record
+from ..rules import RULES
 
 RECORD_DIRECTORY = Path(__file__).with_name("records")
 
@@ -15,6 +16,13 @@ class EditedRecordTest(unittest.TestCase):
 
     def setUp(self) -> None:
         self.record = Record.read(RECORD_DIRECTORY / f"{self.scenario}.jsonl.xz")
+
+    def judge_rule(self, name: str) -> Report:
+        return judge_record(self.record, [rule for rule in RULES if rule.name == name])
+
+    def judge_without_p10(self) -> Report:
+        """Only the record `acceptances` is of a release that promises P10."""
+        return judge_record(self.record, [x for x in RULES if x.promise != "P10"])
 
     def list_commands(self, name: str, profile: str = "") -> list[Command]:
         """Returns the commands with a result, of the profiles that start with `profile`."""
@@ -38,7 +46,7 @@ class EditedRecordTest(unittest.TestCase):
                 messages[:] = [item for item in messages if not is_removed(item)]
 
     def assert_failure(self, rule: str, text: str, status: str = "violated") -> None:
-        report = judge_record(self.record)
+        report = self.judge_rule(rule)
         verdict = report.verdicts[rule]
         self.assertEqual(verdict.status, status)
         self.assertIn(text, "\n".join(item.message for item in verdict.findings))

@@ -1,6 +1,5 @@
 """Edits of a run of `codenames`."""
 
-from ..report import judge_record
 from ..workload import UNREGISTERED_ADDRESS
 from .edited_record import EditedRecordTest
 
@@ -13,7 +12,7 @@ class CodenameTest(EditedRecordTest):
         self.restore = self.find_command("restore", "codename-0-source-2").output
 
     def test_unedited_record_passes(self) -> None:
-        self.assertTrue(judge_record(self.record).has_passed)
+        self.assertTrue(self.judge_without_p10().has_passed)
 
     def test_missing_request_from_before_the_codename(self) -> None:
         request = self.find_command("send", "codename-0-source")

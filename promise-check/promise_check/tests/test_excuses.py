@@ -1,9 +1,8 @@
-"""What a fault of a mix, an outage and a time budget excuse, and what they do not."""
+"""What an outage, a renewal and a time budget excuse, and what they do not."""
 
 from dataclasses import replace
 
-from ..record import Fault, HostSample, LoadOperation, Run
-from ..report import judge_record
+from ..record import Fault, HostSample, LoadOperation
 from .edited_record import EditedRecordTest
 
 ABSENT_ID = "0" * 64
@@ -16,11 +15,6 @@ class ExcuseTest(EditedRecordTest):
         super().setUp()
         entries = self.record.entries
         entries[:] = [x for x in entries if not isinstance(x, Fault | HostSample)]
-        self.send = self.find_operation("saved")
-        self.upload = self.send.upload or {}
-        route = self.record.select(Run)[0].get_route(self.upload["slot_end_ms"])
-        self.entry, self.exit = route
-        self.other_mix = min({0, 1, 2, 3} - set(route))
 
     def find_operation(self, outcome: str) -> LoadOperation:
         return next(
@@ -42,51 +36,15 @@ class ExcuseTest(EditedRecordTest):
             ]
 
     def assert_no_finding(self, rule: str) -> None:
-        findings = judge_record(self.record).verdicts[rule].findings
+        findings = self.judge_rule(rule).verdicts[rule].findings
         self.assertEqual(findings, [])
 
-    def test_routes_follow_the_protocol(self) -> None:
-        run = self.record.select(Run)[0]
-        routes = [
-            run.get_route(run.schedule_start_ms + ms) for ms in (1000, 5130, 12000)
-        ]
-        self.assertEqual(routes, [[0, 1], [0, 2], [3, 2]])
-
-    def test_lost_disk_excuses_only_its_routes(self) -> None:
-        self.send.outcome, self.send.position = "unknown", None
-        self.add_fault("wipe", "mix", [self.other_mix], self.send.start_s, 1)
-        self.assert_failure("load_outcomes", "got no receipt")
+    def test_outage_excuses_no_lost_receipt(self) -> None:
+        send = self.find_operation("saved")
+        send.outcome, send.position = "unknown", None
         self.assert_failure("load_service", "a send is unknown")
-        self.add_fault("wipe", "mix", [self.exit], self.send.start_s, 1)
-        self.assert_no_finding("load_outcomes")
-
-    def test_late_loss_of_a_disk_excuses_only_the_receipt_at_the_entry(self) -> None:
-        self.send.outcome, self.send.position = "unknown", None
-        self.send.end_s += 100
-        self.add_fault("wipe", "mix", [self.exit], self.send.start_s + 60, 1)
+        self.add_fault("kill", "server", [0, 1, 2, 3], send.start_s + 0.5, 1000)
         self.assert_failure("load_outcomes", "got no receipt")
-        self.add_fault("wipe", "mix", [self.entry], self.send.start_s + 60, 1)
-        self.assert_no_finding("load_outcomes")
-        self.upload["id"] = ABSENT_ID
-        self.assert_failure("load_outcomes", "got no receipt")
-
-    def test_send_that_did_not_wait_is_lost_before_its_mix_loses_a_disk(self) -> None:
-        send = self.find_command("send", exit_code=4)
-        send.output["id"] = ABSENT_ID
-        self.add_fault("wipe", "mix", [0, 1, 2, 3], send.end_s + 60, 1)
-        self.assert_failure("accepted", "got no receipt")
-
-    def test_stopped_mix_interrupts_only_uploads_to_itself(self) -> None:
-        self.send.outcome, self.send.position = "unknown", None
-        self.upload |= {"id": ABSENT_ID, "is_accepted": False}
-        self.add_fault("kill", "mix", [self.exit], self.send.start_s, 1)
-        self.assert_failure("load_outcomes", "got no receipt")
-
-    def test_stopped_mixes_excuse_no_fetch(self) -> None:
-        fetch = self.find_operation("fresh")
-        fetch.outcome = "stale"
-        self.add_fault("kill", "mix", [0, 1], fetch.start_s, 1)
-        self.assert_failure("load_service", "a fetch is stale")
 
     def test_failed_read_in_an_outage(self) -> None:
         sync, fetch = self.find_command("sync"), self.find_operation("fresh")

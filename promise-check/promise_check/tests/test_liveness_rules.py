@@ -10,7 +10,6 @@ from ..record import (
     ScenarioError,
     ServerSample,
 )
-from ..report import judge_record
 from .edited_record import EditedRecordTest
 
 
@@ -50,7 +49,7 @@ class LivenessTest(EditedRecordTest):
 
     def test_gap_within_the_limit_is_no_stall(self) -> None:
         self.delay_results(["send", "reply"], 2)
-        self.assertEqual(judge_record(self.record).verdicts["stalls"].status, "holds")
+        self.assertEqual(self.judge_rule("stalls").verdicts["stalls"].status, "holds")
 
     def test_stall_of_registrations(self) -> None:
         self.delay_results(["register"], 8)

@@ -1,7 +1,6 @@
 """Edits of a run of `short` with a background load, threads and devices."""
 
 from ..record import Fault, HostSample, Json, LoadOperation
-from ..report import judge_record
 from .edited_record import EditedRecordTest
 
 
@@ -14,11 +13,11 @@ class LoadTest(EditedRecordTest):
     def find_range(self) -> Json:
         return self.list_operations("fresh")[-1].ranges[0]
 
-    def test_unedited_record_fails_only_for_its_held_slots(self) -> None:
-        """Its build let a killed sender delay a slot by 10 s."""
-        report = judge_record(self.record)
+    def test_unedited_record_fails_only_for_its_killed_senders(self) -> None:
+        """Its build let a killed sender delay a slot by 10 s, and left her outcome unknown."""
+        report = self.judge_without_p10()
         failures = list(filter(report.is_failure, report.verdicts))
-        self.assertEqual(failures, ["stalls", "slot_stalls"])
+        self.assertEqual(failures, ["outbox", "stalls", "slot_stalls"])
 
     def test_range_that_differs_from_the_disks(self) -> None:
         self.find_range()["start"] += 1
@@ -38,15 +37,6 @@ class LoadTest(EditedRecordTest):
             sample.runnable_count, sample.fsync_s = 1, 0
         self.assert_failure("load_outcomes", "is in a log")
         self.assert_failure("load_service", "a send is refused")
-
-    def test_lost_receipt_after_a_mix_has_replaced_its_disk(self) -> None:
-        send = self.list_operations("saved")[0]
-        send.outcome, send.position = "unknown", None
-        self.record.entries += [
-            Fault(send.start_s - 2, "wipe", "mix", 1),
-            Fault(send.start_s - 1, "start", "mix", 1),
-        ]
-        self.assert_failure("load_outcomes", "got no receipt")
 
     def test_late_upload_on_a_starved_host(self) -> None:
         send = self.list_operations("saved")[0]
