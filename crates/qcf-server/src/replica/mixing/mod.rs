@@ -88,6 +88,8 @@ struct RunningStep {
     queries: mpsc::Sender<JobQuery>,
     start_ms: u64,
     row_count: usize,
+    /// That of the shares with which a decryption works. A hop needs no share.
+    share_number: Option<u64>,
     _task: AbortOnDrop,
 }
 
@@ -157,7 +159,11 @@ impl<E: Runtime> Mixer<E> {
     }
 
     fn end_steps(&mut self, tip: &Tip, mixing: &MixingState, due_hops: &[HopId]) {
-        let steps = Vec::from_iter(self.steps.extract_if(.., |id, _| !due_hops.contains(id)));
+        // A repair replaces the shares of a batch that is decrypted ahead, and blocks then refuse the old ones.
+        let is_obsolete = |id: &HopId, step: &mut RunningStep| {
+            !due_hops.contains(id) || step.share_number != find_share_number(tip, mixing, id.batch)
+        };
+        let steps = Vec::from_iter(self.steps.extract_if(.., is_obsolete));
         for (id, step) in steps {
             if let Some(batch) = mixing.batches.get(&id.batch)
                 && let next = batch.get_next_hop(id.batch)
@@ -210,7 +216,14 @@ impl<E: Runtime> Mixer<E> {
                 self.tasks.push(task.map(|result| result.unwrap_or(Ok(()))).boxed());
                 let (start_ms, row_count) =
                     (self.environment.get_now_ms(), mixing.batches[&hop.batch].count_rows());
-                entry.insert(RunningStep { queries, start_ms, row_count, _task: handle });
+                let share_number = find_share_number(tip, mixing, hop.batch);
+                entry.insert(RunningStep {
+                    queries,
+                    start_ms,
+                    row_count,
+                    share_number,
+                    _task: handle,
+                });
             }
         }
     }
@@ -293,6 +306,12 @@ fn list_due_hops(tip: &Tip, mixing: &MixingState) -> Vec<HopId> {
         .chain(later.map(|(id, _)| *id))
         .map(|id| mixing.batches[&id].get_next_hop(id))
         .collect()
+}
+
+/// Returns the number of the shares that decrypt the batch `id`, once it is shuffled.
+fn find_share_number(tip: &Tip, mixing: &MixingState, id: BatchId) -> Option<u64> {
+    let batch = mixing.batches.get(&id).filter(|batch| batch.is_shuffled(&tip.network))?;
+    Some(mixing.keys.find_key(batch.key_number)?.share_number)
 }
 
 /// Each of `batches` comes with its row count.

@@ -10,6 +10,7 @@ use qcf_testing::{
 };
 
 use super::{
+    evidence::start_batches,
     roster::{list_share_numbers, send_into_last_slot},
     step_clocks,
 };
@@ -69,6 +70,34 @@ fn a_key_survives_the_loss_of_every_share_one_after_another() {
         assert_eq!(Vec::from_iter(keys.list_keys().iter().map(|key| key.number)), [0]);
         step_clocks(cluster, 125_000);
         cluster.wait_for_deliveries(30_000).await;
+    });
+}
+
+#[test]
+fn a_repair_that_applies_between_two_shuffled_batches_stalls_neither() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            let is_share_request = matches!(
+                decode_message(&message.bytes),
+                Some(RecoveryMessage::Query(_, Query::Mixing(job)))
+                    if matches!(*job, JobRequest::CreateShares { .. })
+            );
+            (!is_share_request).then_some(message)
+        }));
+        start_batches(cluster, 3).await;
+        let are_shuffled = |it: &Cluster| {
+            it.get_mixing_state().batches.values().all(|batch| batch.is_shuffled(&it.network))
+        };
+        cluster.wait_until("the batches are shuffled", 30_000, are_shuffled).await;
+        lose_shares(cluster, &[3]).await;
+        let has_reshare = |it: &Cluster| {
+            let keys = it.get_mixing_state().keys;
+            keys.dkg.is_none() && keys.list_numbers().len() == 2
+        };
+        cluster.wait_until("the repair waits for the oldest batch", 30_000, has_reshare).await;
+        cluster.peers.lock().conditions.filter = None;
+        cluster.wait_for_deliveries(120_000).await;
+        assert_eq!(cluster.get_mixing_state().keys.list_keys()[0].share_number, 1);
     });
 }
 
