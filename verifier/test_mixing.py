@@ -12,7 +12,9 @@ from typing import Any
 from .encoding import VerificationError, encode_integer
 from .mixing import group, shuffle
 from .mixing.__main__ import main
+from .mixing.audit import audit_secrets, get_byte_strings
 from .mixing.decryption import decode_uniform_point
+from .mixing.dkg import Dkg, KeySet
 from .test_vectors import load_cases
 
 [BATCH] = load_cases("mixing-batch")
@@ -90,6 +92,23 @@ class MixingTest(unittest.TestCase):
         self.assertEqual(run_audit(batch), run_audit(BATCH))
         for name in ("key_set", "slice_plaintexts", "check_shares"):
             self.assertEqual(run_audit(batch | {name: alter_value(batch[name])})[0], 1)
+
+    def test_reshare(self) -> None:
+        [case] = load_cases("mixing-reshare")
+        source = group.decode(get_byte_strings(case, "source_key_sets")[0], KeySet.read)
+        context = bytes.fromhex(case["dkg_context"])
+        dkg = Dkg(context, get_byte_strings(case, "receiver_keys"), source)
+        self.assertEqual(dkg.digest.hex(), case["dkg_digest"])
+        encodings = get_byte_strings(case, "dealings")
+        dealings = [group.decode(data, dkg.read_dealing) for data in encodings]
+        key_set = dkg.combine_dealings(dealings)
+        self.assertEqual(key_set.encoding.hex(), case["key_set"])
+        self.assertEqual(key_set.encryption_key, source.encryption_key)
+        audit_secrets(case, dkg, key_set, dealings)
+        with self.assertRaisesRegex(VerificationError, "expected at least 3"):
+            dkg.combine_dealings(dealings[:2])
+        with self.assertRaisesRegex(VerificationError, "are not its shares"):
+            group.decode(bytes(2) + encodings[0][2:], dkg.read_dealing)
 
     def test_each_altered_field_is_refused(self) -> None:
         for name, value in BATCH.items():

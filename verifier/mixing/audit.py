@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import partial
+from operator import mul
 from typing import Any
 
 from ..encoding import Reader, encode_integer, hash_labeled, require
@@ -106,7 +107,7 @@ def audit_secrets(
     """Checks the secrets that only a test vector has."""
     secrets = get_byte_strings(batch, "receiver_secrets")
     require(len(secrets) == dkg.server_count, "receiver_secrets has a wrong length")
-    key_shares = []
+    key_shares, weights = [], dkg.compute_weights(dealings)
     for server, point in dkg.receivers.items():
         secret = decode(secrets[server], read_scalar)
         require(multiply_point(secret) == point, f"receiver secret {server} is wrong")
@@ -114,7 +115,8 @@ def audit_secrets(
             dkg.decrypt_shares(d, server, multiply_point(secret, d.ephemeral_point))
             for d in dealings
         ]
-        shares = [sum(column) % ORDER for column in zip(*decrypted, strict=True)]
+        columns = zip(*decrypted, strict=True)
+        shares = [sum(map(mul, weights, column)) % ORDER for column in columns]
         require(
             list(map(multiply_point, shares)) == key_set.verification_keys[server],
             f"the shares of server {server} do not match its verification keys",

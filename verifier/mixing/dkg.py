@@ -11,8 +11,8 @@ from .group import (
     Point,
     Row,
     SchnorrProof,
-    add_points,
     combine_points,
+    compute_lagrange_coefficients,
     decode,
     derive_scalar,
     encode_matrix,
@@ -62,9 +62,11 @@ class KeySet:
 
 
 class Dkg:
-    """A DKG context whose receiver keys have been verified."""
+    """A DKG context whose receiver keys have been verified. It reshares `source`, if any."""
 
-    def __init__(self, context: bytes, receiver_keys: list[bytes]) -> None:
+    def __init__(
+        self, context: bytes, receiver_keys: list[bytes], source: KeySet | None = None
+    ) -> None:
         require(len(context) == 44, "the DKG context does not have 44 bytes")
         reader = Reader(context)
         self.key_id = reader.read_bytes(32 + 8)  # network_id, number
@@ -88,6 +90,10 @@ class Dkg:
         require(len(self.receivers) >= self.threshold, "fewer receivers than threshold")
         points = encode_matrix([key[:33]] for key in receiver_keys)
         self.digest = hash_labeled("qcf-v1-mixing-dkg", context, points)
+        self.source = source
+        if source:
+            label = "qcf-v1-mixing-reshare"
+            self.digest = hash_labeled(label, self.digest, source.digest)
 
     def read_dealing(self, reader: Reader) -> Dealing:
         """Returns the dealing only if it is valid."""
@@ -97,10 +103,16 @@ class Dkg:
         shares = reader.read_list(lambda: read_scalars(reader))
         content = reader.get_bytes_since(start)
         proofs = [SchnorrProof.read(reader) for _ in range(COLUMN_COUNT)]
-        require(dealer < self.server_count, f"there is no dealer {dealer}")
+        source_keys = self.source.verification_keys if self.source else []
+        dealer_count = len(source_keys) or self.server_count
+        require(dealer < dealer_count, f"there is no dealer {dealer}")
         require(
             (len(commitments), len(shares)) == (self.threshold, len(self.receivers)),
             "a dealing has a wrong number of commitments or shares",
+        )
+        require(
+            not source_keys or commitments[0] == source_keys[dealer],
+            f"the constant terms of dealer {dealer} are not its shares",
         )
         digest = hash_labeled("qcf-v1-mixing-dealing", self.digest, content)
         points = [*commitments[0], ephemeral_point]
@@ -136,13 +148,22 @@ class Dkg:
         expected = evaluate_commitments(dealing.commitments, receiver)
         return dealer, [multiply_point(share) for share in shares] != expected
 
-    def combine_dealings(self, dealings: list[Dealing]) -> KeySet:
+    def compute_weights(self, dealings: list[Dealing]) -> list[int]:
+        """Returns the factor of each dealing in the result."""
+        threshold = (self.source or self).threshold
         require(
-            len(dealings) >= self.threshold,
-            f"{len(dealings)} dealings count, expected at least {self.threshold}",
+            len(dealings) >= threshold,
+            f"{len(dealings)} dealings count, expected at least {threshold}",
         )
+        dealers = [dealing.dealer for dealing in dealings]
+        if self.source:
+            return compute_lagrange_coefficients(dealers, len(dealers))
+        return [1] * len(dealers)
+
+    def combine_dealings(self, dealings: list[Dealing]) -> KeySet:
+        weights = self.compute_weights(dealings)
         commitments = [
-            [add_points(column) for column in zip(*rows, strict=True)]
+            [combine_points(weights, column) for column in zip(*rows, strict=True)]
             for rows in zip(*(dealing.commitments for dealing in dealings), strict=True)
         ]
         return KeySet(self.server_count, commitments)

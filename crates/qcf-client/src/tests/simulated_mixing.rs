@@ -40,6 +40,9 @@ pub enum MixingBehavior {
     AbandonBatch,
     /// A block takes the submission, and another record of each mailbox gets the same fingerprint.
     RepeatFingerprint,
+    /// Like [`Self::RejectUpload`] with [`Rejection::Overloaded`], and a second batch of the slot has
+    /// another record with the same mailbox and fingerprint.
+    ForgeFingerprint,
     /// No batch finishes.
     StallBatches,
     /// No request for a manifest gets an answer.
@@ -145,6 +148,7 @@ impl State {
         for (slot, records) in std::mem::replace(&mut self.mixing.batches, open_batches) {
             let cover = ManifestEntry { mailbox: 0, position: 0, fingerprint: [0; 4] };
             let mut entries = vec![cover; self.mixing.cover_counts.0];
+            let mut forged_entries = Vec::new();
             for (submission, behavior) in records {
                 if behavior == MixingBehavior::AbandonBatch {
                     continue;
@@ -154,14 +158,19 @@ impl State {
                 let count = if behavior == MixingBehavior::RepeatFingerprint { 2 } else { 1 };
                 entries
                     .extend((0..count).map(|it| ManifestEntry::new(mailbox, position + it, &id)));
+                if behavior == MixingBehavior::ForgeFingerprint {
+                    forged_entries.push(ManifestEntry::new(mailbox, position + 1, &id));
+                }
             }
             entries.extend(vec![cover; self.mixing.cover_counts.1]);
-            let (batch, log) =
-                (BatchId { slot, index: 0 }, get_manifest_log(self.get_slot(slot).period));
-            let parts = entries.chunks(MANIFEST_PART_ENTRY_COUNT);
-            let parts =
-                parts.map(|entries| ManifestPart { batch, entries: entries.to_vec() }.encode());
-            self.ledger.logs.entry(log).or_default().extend(parts);
+            let log = get_manifest_log(self.get_slot(slot).period);
+            for (index, entries) in [(0, entries), (1, forged_entries)] {
+                let (batch, parts) =
+                    (BatchId { slot, index }, entries.chunks(MANIFEST_PART_ENTRY_COUNT));
+                let parts =
+                    parts.map(|entries| ManifestPart { batch, entries: entries.to_vec() }.encode());
+                self.ledger.logs.entry(log).or_default().extend(parts);
+            }
         }
     }
 
@@ -188,8 +197,10 @@ impl State {
                 records.push((decrypt_envelope(envelope, slot), behavior));
             }
         }
-        if let MixingBehavior::RejectUpload(rejection) = behavior {
-            return Err(rejection);
+        match behavior {
+            MixingBehavior::RejectUpload(rejection) => return Err(rejection),
+            MixingBehavior::ForgeFingerprint => return Err(Rejection::Overloaded),
+            _ => {}
         }
         let (checkpoint, state, _) = self.certify_view(&Nonce([0; 32]));
         let prove_envelope = |(slot, position): (&MixingSlot, u64)| {

@@ -120,6 +120,38 @@ fn batch_matches() {
     file.assert_published();
 }
 
+/// Dealers 6, 1 and 4 of 7 reshare a key of threshold 3 to 4 servers, with threshold 2.
+#[test]
+fn reshare_matches() {
+    let (mut file, servers) = (VectorFile::open("mixing-reshare.json"), Servers::new(3, 7, 3));
+    let Servers { mut rng, key_set, key_shares } = servers;
+    let create_source = || [KeySet { server_count: 7, commitments: key_set.commitments.encode() }];
+    let source = file.load_list("source_key_sets", create_source).remove(0);
+    let context = DkgContext { number: 9, ..create_dkg_context(2, 4) };
+    file.put_value("dkg_context", &context);
+    let secrets =
+        file.load_list("receiver_secrets", || [(); 4].map(|()| ReceiverSecret::generate(&mut rng)));
+    let keys = file.load_list("receiver_keys", || {
+        (0..).zip(&secrets).map(|(server, it)| Some(it.create_key(&context, server, &mut rng)))
+    });
+    let dkg = Dkg::new(context, keys).unwrap().with_source(source.clone());
+    file.put_value("dkg_digest", &dkg.get_digest());
+    let dealings = file.load_list("dealings", || {
+        [6, 1, 4].map(|dealer| dkg.deal_shares(&key_shares[dealer], &[], &mut rng).unwrap())
+    });
+    let dealings = Vec::from_iter(dealings.iter().map(|it| dkg.verify_dealing(it).unwrap()));
+    let key_set = dkg.aggregate_dealings(&dealings).unwrap();
+    assert_eq!(key_set.commitments[0], source.commitments[0]);
+    file.put_value("key_set", &key_set);
+    let key_set = key_set.decode().unwrap();
+    let key_shares = (0..).zip(&secrets).map(|(server, secret)| {
+        let shares = open_shares(&dkg, &dealings, server, secret);
+        dkg.aggregate_shares(&key_set, server, &shares).unwrap()
+    });
+    file.put_list("key_shares", key_shares);
+    file.assert_published();
+}
+
 /// Server 1 is absent, and dealer 2 gives server 3 an invalid share.
 fn check_dkg(file: &mut VectorFile, mut rng: StdRng) -> Servers {
     let (context, receivers) = (create_dkg_context(3, 5), [0, 2, 3, 4]);

@@ -117,7 +117,9 @@ impl SentSubmission {
         let SentRecord { slot, mailbox, record, key, ref randomizer } = self.records[index];
         let log = LogId { period: slot.period, mailbox };
         let id = compute_record_id(log, &record.hash_leaf());
-        let batch = self.acceptance.as_ref().map(|(batches, _)| batches[index]);
+        // Whoever has seen the record can forge its fingerprint, but only in a later batch. So the first
+        // batch that lists it is the only one whose entries nobody has chosen with knowledge of it.
+        let mut batch = self.acceptance.as_ref().map(|(batches, _)| batches[index]);
         let (mut positions, mut last_match) = (BTreeSet::new(), None);
         for (part, page) in manifest.list_parts() {
             if batch.is_some_and(|batch| batch != part.batch) {
@@ -126,6 +128,7 @@ impl SentSubmission {
             for entry in part.entries.iter().filter(|entry| entry.matches(mailbox, &id)) {
                 // A batch that was started again lists a record twice, at one position.
                 positions.insert(entry.position);
+                batch = Some(part.batch);
                 last_match = Some((entry.position, part.encode(), page));
             }
         }

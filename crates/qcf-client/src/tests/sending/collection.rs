@@ -266,3 +266,28 @@ async fn accepted_send_that_shares_its_fingerprint_is_never_called_unknown() {
     assert!(user.get_profile().list_unconfirmed_requests().unwrap().is_empty());
     assert!(!names_a_mailbox(&simulation));
 }
+
+/// A relay withholds the acceptance, and forges the fingerprints of one mailbox in a later batch. A sender
+/// who then stopped asking would show that she has written to that mailbox.
+#[tokio::test(start_paused = true)]
+async fn forged_fingerprint_in_a_later_batch_changes_neither_the_requests_nor_the_outcome() {
+    let overload = MixingBehavior::RejectUpload(qcf_protocol::Rejection::Overloaded);
+    for behavior in [overload, MixingBehavior::ForgeFingerprint] {
+        let simulation = Simulation::new(4);
+        let user = User::new(&simulation);
+        simulation.set_mixing_behavior(behavior);
+        let _ = send_without_waiting(&user).await;
+        simulation.advance_time(60_000);
+        for _ in 0..2 {
+            simulation.take_calls();
+            let status = resolve_status(&user).await;
+            assert!(matches!(status, SendStatus::Uploading(..)), "{behavior:?}: {status:?}");
+            assert_eq!(take_uploads(&simulation).len(), 1, "{behavior:?}");
+        }
+        simulation.advance_time(qcf_protocol::mixing::WORK_LIFETIME_MS);
+        let SendStatus::Saved(proof) = resolve_status(&user).await else {
+            panic!("{behavior:?}: the send has no receipt")
+        };
+        assert_eq!(proof.position, 0, "{behavior:?}");
+    }
+}

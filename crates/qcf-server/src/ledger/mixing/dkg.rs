@@ -13,6 +13,8 @@ use qcf_protocol::{
 
 use super::Hashed;
 
+/// The shortest wait of a DKG that has a quorum for the other servers.
+pub(super) const MIN_GRACE_MS: u64 = 5_000;
 /// A DKG without progress for this many grace periods has failed. That happens if servers restart during
 /// it, or if faulty servers become receivers while honest ones are late, and then do nothing.
 const TIMEOUT_GRACE_COUNT: u64 = 3;
@@ -141,7 +143,11 @@ impl Dkg {
         failure_count: u8,
     ) -> DkgState {
         let (server_count, holders) = (usize::from(self.server_count), self.list_holders());
-        let has_waited = time_ms >= self.progress_ms + grace_ms;
+        // A faulty receiver can hold back its complaint about each faulty dealer until the wait is nearly
+        // over, so every complaint halves the next one.
+        let complaint_count = self.excluded_dealers.get_count() as u32;
+        let wait_ms = grace_ms.unbounded_shr(complaint_count).max(MIN_GRACE_MS);
+        let has_waited = time_ms >= self.progress_ms + wait_ms;
         let is_enough = |count, max_count| {
             count == max_count || (has_waited && count >= get_quorum(server_count))
         };
@@ -240,5 +246,30 @@ mod tests {
             dkg.apply_step(server, &step, 0);
         }
         assert_eq!(dkg.list_holders(), Signers::from_iter(13..27));
+    }
+
+    /// Servers 0 to 12 are faulty: they are never ready, and complain in the last second of each wait.
+    #[test]
+    fn thirteen_late_complaints_delay_a_dkg_by_less_than_three_grace_periods() {
+        const GRACE_MS: u64 = 60_000;
+        let commitments = vec![[PointBytes([0; 32]); KEY_COUNT]];
+        let (mut dkg, key) = (Dkg::new(0, None, 40, 0), KeySet { server_count: 40, commitments });
+        let receiver: ReceiverKey = borsh::from_slice(&[0; 96]).unwrap();
+        let complaint: Complaint = borsh::from_slice(&[0; 100]).unwrap();
+        (0..40).for_each(|server| dkg.apply_step(server, &DkgStep::Receiver(receiver), 0));
+        dkg.advance_time(0, GRACE_MS, 0);
+        let (mut time_ms, mut end_ms) = (0, 0);
+        for dealer in 0..=13 {
+            let step = DkgStep::Ready { dealings_digest: dkg.hash_dealings(), key: key.clone() };
+            (13..40).for_each(|server| dkg.apply_step(server, &step, time_ms));
+            let is_finished = |time_ms: &u64| {
+                matches!(dkg.clone().advance_time(*time_ms, GRACE_MS, 0), DkgState::Finished(_))
+            };
+            end_ms = (time_ms..time_ms + 2 * GRACE_MS).step_by(1000).find(is_finished).unwrap();
+            assert!(end_ms >= time_ms + if dealer == 0 { GRACE_MS } else { MIN_GRACE_MS });
+            time_ms = end_ms - 1000;
+            dkg.apply_step(0, &DkgStep::Complaint(Complaint { dealer, ..complaint }), time_ms);
+        }
+        assert!(end_ms < 3 * GRACE_MS, "the DKG ended after {end_ms} ms");
     }
 }

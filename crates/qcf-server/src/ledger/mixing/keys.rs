@@ -11,12 +11,11 @@ use qcf_protocol::{
 
 use super::{
     Dkg, Hashed,
-    dkg::{DkgState, ReshareSource, Sharing},
+    dkg::{DkgState, MIN_GRACE_MS, ReshareSource, Sharing},
 };
 
 const KEY_LIFETIME_MS: u64 = 3600 * 1000;
-/// A DKG that has a quorum waits for the other servers for one slot, within these limits.
-const MIN_GRACE_MS: u64 = 5_000;
+/// A DKG that has a quorum waits for the other servers for one slot, from [`MIN_GRACE_MS`] to this.
 const MAX_GRACE_MS: u64 = 60_000;
 /// A pending handover outlasts its change by this much, so that a late submission loses no reshare.
 const HANDOVER_RETENTION_MS: u64 = 2 * READINESS_LIFETIME_MS;
@@ -287,11 +286,12 @@ impl Keys {
         self.is_rotation_due = false;
     }
 
-    /// A repair is dropped unless it has more holders, so late servers never make a key weaker.
+    /// A repair is dropped unless it has a new holder. The counts of holders say nothing, because the
+    /// current one includes those that have failed or lied since their DKG.
     fn add_reshare(&mut self, key_number: u64, sharing: Sharing) {
         let is_handover = self.handover.is_some();
         if let Some(key) = self.active.iter_mut().find(|key| key.number == key_number)
-            && (is_handover || sharing.holders.get_count() > key.holders.get_count())
+            && (is_handover || sharing.holders.iter().any(|server| !key.holders.contains(server)))
         {
             key.next_sharing = Some(sharing);
         }

@@ -49,6 +49,7 @@ struct CachedFile {
 #[derive(Clone)]
 pub struct Transcript {
     pub batch: Batch,
+    /// The sharing that decrypts it, once that has begun.
     pub key_set: Hashed<KeySet>,
     pub hops: Vec<HopCertificate>,
     pub slices: BTreeMap<u32, CertifiedSlice>,
@@ -128,6 +129,13 @@ impl AuditCache {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A repair can replace the sharing of a batch's key at any time before its decryption.
+    pub fn set_key_set(&self, id: BatchId, key_set: &Hashed<KeySet>) {
+        if let Some(transcript) = self.transcripts.lock().get_mut(&id) {
+            transcript.key_set = key_set.clone();
         }
     }
 

@@ -167,6 +167,11 @@ impl<E: Runtime> Exporter<'_, E> {
         let (context, row_count) =
             (id.create_context(&self.tip.network, batch.key_number), batch.count_rows());
         let (decoded_key_set, log_count) = (key_set.decode()?, batch.slot.get_log_count());
+        // Otherwise the audit would fail for a valid batch.
+        if let Some((_, slice)) = slices.first_key_value() {
+            (slice.statement.verify(&decoded_key_set, &slice.shares))
+                .context("this server has missed a repair of the batch's key; ask another")?;
+        }
         let envelopes =
             self.environment.read_envelopes(&batch).await?.context("an envelope is damaged")?;
         let statements = Vec::from_iter(hops.iter().map(|it| it.hop.statement));

@@ -85,6 +85,7 @@ impl<E: Runtime> Step<E> {
                 .collect(),
             false => vec![list_hop_order(&hop, &batch.authors, server_count)],
         };
+        environment.get_audit_cache().set_key_set(id, &key.public);
         let timeout_ms = environment.timeouts.lock().get_timeout_ms(batch.count_rows());
         Some(Self {
             network: tip.network.clone(),

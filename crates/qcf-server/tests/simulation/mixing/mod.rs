@@ -5,6 +5,7 @@ mod evidence;
 mod faults;
 mod invalid_transactions;
 mod key_loss;
+mod repairs;
 mod roster;
 mod stalls;
 mod submissions;
