@@ -263,7 +263,23 @@ fn every_send_is_saved_while_operators_drain_a_mix_and_add_its_successor() {
 
 #[test]
 fn clients_and_cover_follow_the_replacement_of_the_only_relay() {
-    let cluster = TestCluster::launch(4);
+    replace_only_relay(&TestCluster::launch(4));
+}
+
+#[test]
+fn separate_mixes_follow_the_replacement_of_the_only_relay() {
+    let cluster = TestCluster::create_with_mixes(4, 2, |_| {});
+    cluster.start_all();
+    replace_only_relay(&cluster);
+    for index in 0..2 {
+        let admin_address = cluster.load_mix_config(index).unwrap().admin_listen;
+        wait_until("the mix follows the change", || {
+            fetch_text(admin_address, "/metrics").unwrap().contains("qcf_mix_epoch 2")
+        });
+    }
+}
+
+fn replace_only_relay(cluster: &TestCluster) {
     cluster.stop().unwrap();
     let set_cover_rate =
         |config: &mut ServerConfig| config.cover.records_per_mailbox_per_day = 43_200;
@@ -277,12 +293,12 @@ fn clients_and_cover_follow_the_replacement_of_the_only_relay() {
 
     let propose =
         format!("change propose --output proposal.toml --remove-relay {}", relays[0].address);
-    run_in_cluster(&cluster, &propose).expect_error(2, "the last relay");
+    run_in_cluster(cluster, &propose).expect_error(2, "the last relay");
     let propose = format!("{propose} --relay {}={}", relays[1].address, relays[1].key);
-    let proposal = run_in_cluster(&cluster, &propose).expect_json(0);
+    let proposal = run_in_cluster(cluster, &propose).expect_json(0);
     assert!(proposal["removed"].to_string().contains(&relays[0].address), "{proposal}");
-    approve_proposal(&cluster, &proposal, &[0, 1, 2]);
-    run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
+    approve_proposal(cluster, &proposal, &[0, 1, 2]);
+    run_in_cluster(cluster, "change submit proposal.toml").expect_json(0);
     fs::write(&network_file, table.to_string()).unwrap();
     let source = cluster.create_client("source");
     source.send(ADDRESS, "while both relays run");
@@ -296,15 +312,15 @@ fn clients_and_cover_follow_the_replacement_of_the_only_relay() {
 
     // The only listed relay is lost before this change.
     let export = "server export-network --config server-0/config.toml --output current.toml";
-    run_in_cluster(&cluster, export).expect_json(0);
+    run_in_cluster(cluster, export).expect_json(0);
     fs::copy(cluster.get_layout().get_root().join("current.toml"), &network_file).unwrap();
     cluster.start_relay(0).unwrap();
     let propose = format!(
         "change propose --output proposal.toml --remove-relay {} --relay {}={}",
         relays[1].address, relays[0].address, relays[0].key
     );
-    approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
-    run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
+    approve_proposal(cluster, &run_in_cluster(cluster, &propose).expect_json(0), &[0, 1, 2]);
+    run_in_cluster(cluster, "change submit proposal.toml").expect_json(0);
     wait_until("cover resumes", || has_metric("qcf_is_cover_failing 0"));
 }
 

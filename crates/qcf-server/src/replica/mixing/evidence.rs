@@ -27,11 +27,11 @@ pub struct SliceClaim {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClaimedValue {
-    /// The result of [`hash_share_list`].
+    /// The result of `hash_share_list`.
     Shares(Digest),
     /// As in [`SliceStatement::plaintexts_digest`].
     Plaintexts(Digest),
-    /// The result of [`hash_check_share`].
+    /// The result of `hash_check_share`.
     CheckShare(Digest),
 }
 
