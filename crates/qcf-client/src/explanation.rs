@@ -40,6 +40,8 @@ pub const NO_RECEIPT_TEXT: &str = "No receipt will come, so it may or may not ha
     send the note again, use another connection: whoever dropped it may be watching for that.";
 const ACCEPTED_WITHOUT_RECEIPT_TEXT: &str = "The servers accepted it, so you are done, although you get \
     no receipt for it. Do not send it again.";
+const INCOMPLETE_TEXT: &str = "Too many servers lost their keys, so the operators gave up a part of this \
+    note. The recipient gets only the rest, and may be unable to answer it. Send the note again.";
 /// For a draft of which [`Profile::has_saved_copy`] is true.
 pub const SAVED_COPY_TEXT: &str = "Another send of this note to this recipient is saved, so sending it again \
     would deliver it twice.";
@@ -56,6 +58,7 @@ pub fn get_status_name(status: &SendStatus, backup_status: Option<BackupStatus>)
         SendStatus::Uploading(..) | SendStatus::Accepted(_) => "Unconfirmed",
         SendStatus::Saved(_) => "Saved",
         SendStatus::Refused => "Refused",
+        SendStatus::Incomplete => "Incomplete",
         SendStatus::Unresolvable | SendStatus::Unknown => "Unknown",
     }
 }
@@ -79,6 +82,7 @@ pub fn describe_status(
         SendStatus::AcceptedWithoutReceipt => ACCEPTED_WITHOUT_RECEIPT_TEXT.into(),
         SendStatus::Saved(_) => describe_saved(backup_status, network),
         SendStatus::Refused => REFUSED_TEXT.into(),
+        SendStatus::Incomplete => INCOMPLETE_TEXT.into(),
         SendStatus::Unresolvable => format!("{NO_RECEIPT_TEXT} {}", describe_search(network)),
         SendStatus::Unknown => {
             format!("An earlier release sent it and got no receipt. {}", describe_search(network))
@@ -118,23 +122,42 @@ pub fn describe_entry(
 
 /// Returns what the outcome of `report` means for the sender.
 pub fn describe_outcome(report: &SendReport, network: &Network) -> String {
+    // If the servers mix, a backup leaves with its note, and is unconfirmed for as long as that is.
+    let lacks_only_backup = report.backup_status == Some(BackupStatus::Missing)
+        && (report.acceptance_signers.is_some()
+            || !network.get_config().parameters.has_server_mixing);
     match &report.outcome {
         Outcome::Saved(_) => describe_saved(report.backup_status, network),
         Outcome::Refused(refusal) => format!("{} {REFUSED_TEXT}", describe_refusal(refusal)),
-        Outcome::Unknown(_) if report.backup_status == Some(BackupStatus::Missing) => {
-            MISSING_BACKUP_TEXT.into()
-        }
+        Outcome::Unknown(_) if lacks_only_backup => MISSING_BACKUP_TEXT.into(),
         Outcome::Unknown(_) => {
             match (report.is_accepted, report.receipt_due_ms.unwrap_or_default()) {
                 (true, due_ms) => describe_accepted(report.acceptance_signers.is_some(), due_ms),
                 (false, due_ms) => describe_unconfirmed(due_ms),
             }
         }
+        Outcome::Unresolvable if report.is_incomplete => INCOMPLETE_TEXT.into(),
         Outcome::Unresolvable if report.acceptance_signers.is_some() => {
             ACCEPTED_WITHOUT_RECEIPT_TEXT.into()
         }
         Outcome::Unresolvable => format!("{NO_RECEIPT_TEXT} {}", describe_search(network)),
     }
+}
+
+/// Returns what to confirm before a note is sent again whose earlier entry has `status`, and no receipt.
+/// `search_instruction` says how to start a search, and is left out if none would help.
+pub fn describe_resend(status: &SendStatus, search_instruction: &str, network: &Network) -> String {
+    let consequence = match status.get_pending_receipt().filter(|_| status.awaits_manifest()) {
+        _ if status.is_agreed() => {
+            "the servers have accepted it, so sending it again would deliver it twice.".to_owned()
+        }
+        Some(pending) => format!(
+            "it may still arrive. Its outcome is due at {}, so wait for that.",
+            format_time(pending.due_ms)
+        ),
+        None => format!("it may have arrived. {} {search_instruction}", describe_search(network)),
+    };
+    format!("You have sent this note before, and {consequence}")
 }
 
 /// Returns why a search has left an entry unknown, or `None` if it has not.

@@ -26,7 +26,8 @@ pub enum Outcome {
     /// It has no receipt yet. Do not send it again; `sync`, `watch` or `resolve_outbox` collects it.
     Unknown,
     /// It may or may not have arrived, and the network will give no receipt. Offer `search_unknown_records`
-    /// before the user sends it again, and advise another connection for that.
+    /// before the user sends it again, and advise another connection for that. It is also the outcome of a
+    /// note of which only a part arrives, as `explanation` then says.
     Unresolvable,
 }
 
@@ -119,7 +120,7 @@ pub struct UnresolvedEntry {
 #[uniffi::export]
 impl Client {
     /// Sends an anonymous request with a note that fits in one record. Needs no registration.
-    /// It waits for the receipt, about 6 minutes on a real network; `send_draft` shows progress.
+    /// It waits for the receipt, about 12 minutes on a real network; `send_draft` shows progress.
     pub async fn send(&self, address: String, note: String) -> Result<SendReport> {
         self.run_send(parse_request(&address, note, false)?, SendOptions::default()).await
     }
@@ -276,7 +277,9 @@ impl From<&SendStatus> for Outcome {
             SendStatus::Unknown | SendStatus::Uploading(..) | SendStatus::Accepted(_) => {
                 Self::Unknown
             }
-            SendStatus::Unresolvable | SendStatus::AcceptedWithoutReceipt => Self::Unresolvable,
+            SendStatus::Unresolvable
+            | SendStatus::AcceptedWithoutReceipt
+            | SendStatus::Incomplete => Self::Unresolvable,
         }
     }
 }

@@ -1,8 +1,8 @@
 //! What the command line and the local page say about a send.
 
 use qcf_client::{
-    Address, Client, Draft, Network, Recipient, SentNote,
-    explanation::{SAVED_COPY_TEXT, describe_search, find_hidden_characters},
+    Address, Client, Digest, Draft, Network, Profile, ProfileError, Recipient, SentNote,
+    explanation::{SAVED_COPY_TEXT, describe_resend, find_hidden_characters},
 };
 
 pub const ADOPTED_CODENAME_TEXT: &str = "These words are now this profile's codename. Whoever knows \
@@ -29,24 +29,26 @@ pub fn describe_restored_outcomes<'a>(
 /// Returns what the user should confirm before the page sends `draft`.
 pub fn describe_doubts(client: &Client, draft: &Draft, allows_empty_note: bool) -> Option<String> {
     // A profile that cannot be read fails the send itself.
-    let copy_id = client.get_profile().find_unknown_copy(draft).ok().flatten();
-    let offer = copy_id.map(|_| {
-        describe_resend(
-            "Its entry under Sent has a button for that.",
-            &client.get_core().get_network(),
-        )
-    });
+    let get_instruction = |_: &Digest| "Its entry under Sent has a button for that.".to_owned();
+    let network = client.get_core().get_network();
+    let offer = describe_unknown_copy(client.get_profile(), draft, get_instruction, &network)
+        .ok()
+        .flatten();
     let doubts = describe_input_doubts(client, draft, allows_empty_note);
     offer.into_iter().chain(doubts).reduce(|offer, doubts| format!("{offer} {doubts}"))
 }
 
-/// Offers the search before a note with an unknown outcome is sent again. `instruction` says how to
-/// start it.
-pub fn describe_resend(instruction: &str, network: &Network) -> String {
-    format!(
-        "You have sent this note before, and it may have arrived. {} {instruction}",
-        describe_search(network)
-    )
+/// Returns what to confirm if an entry without a receipt has the note of `draft`. `get_instruction` says how
+/// to search for that entry.
+pub fn describe_unknown_copy(
+    profile: &Profile,
+    draft: &Draft,
+    get_instruction: impl FnOnce(&Digest) -> String,
+    network: &Network,
+) -> Result<Option<String>, ProfileError> {
+    let Some(id) = profile.find_unknown_copy(draft)? else { return Ok(None) };
+    let entry = profile.get_outbox_entry(&id)?;
+    Ok(entry.map(|entry| describe_resend(&entry.status, &get_instruction(&id), network)))
 }
 
 /// Returns what looks mistyped in `draft`, and whether it would deliver a saved note twice or take

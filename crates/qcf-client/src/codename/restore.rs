@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     Codename, SavedBackup, StoredCodename,
-    scan::{ScanResult, is_redacted},
+    scan::{BackupScan, ScanResult, is_redacted},
 };
 use crate::{
     Client, Error, Freshness, Mailbox, OutboxEntry, Profile, ProfileError, WarningCause,
@@ -142,7 +142,7 @@ impl Transaction<'_> {
         }
         if is_finished {
             let key = BackupKey::derive(&stored.seed, recipient);
-            self.open_mailboxes(&key, &backups, recipient, network, checkpoint.get_header())?;
+            self.open_mailboxes(&key, &scan, recipient, network, checkpoint.get_header())?;
         }
         self.store_scan(scan.clone())?;
         let (mut request_ids, mut closed_id) = (Vec::new(), None);
@@ -172,15 +172,16 @@ impl Transaction<'_> {
         })
     }
 
-    /// Opens the reply mailboxes of `backups`, and decoys up to a multiple of [`MAILBOX_COUNT_STEP`].
+    /// Opens the reply mailboxes of the backups in `scan`, and decoys up to a multiple of [`MAILBOX_COUNT_STEP`].
     fn open_mailboxes(
         &self,
         key: &BackupKey,
-        backups: &[RequestBackup],
+        scan: &BackupScan,
         recipient: &Address,
         network: &Network,
         header: &Header,
     ) -> StorageResult<()> {
+        let backups = scan.list_backups();
         let decoys = Vec::from_iter((0..MAILBOX_COUNT_STEP as u32).map(|it| key.derive_decoy(it)));
         let decoy_count = backups.len().max(1).next_multiple_of(MAILBOX_COUNT_STEP) - backups.len();
         let (decoys, surplus_decoys) = decoys.split_at(decoy_count);
@@ -195,7 +196,7 @@ impl Transaction<'_> {
                 continue;
             }
             if index < backups.len() {
-                self.restore_request(backup, recipient)?;
+                self.restore_request(backup, scan.get_note(&backup.id), recipient)?;
                 restored_ids.push(backup.id);
             }
             self.reopen_request(backup, key, network.get_schedule(), header)?;
@@ -204,13 +205,18 @@ impl Transaction<'_> {
         self.add_tombstones_of_answered_replies(|id, _| restored_ids.contains(id))
     }
 
-    fn restore_request(&self, backup: &RequestBackup, recipient: &Address) -> StorageResult<()> {
+    fn restore_request(
+        &self,
+        backup: &RequestBackup,
+        note: &str,
+        recipient: &Address,
+    ) -> StorageResult<()> {
         let id = backup.id;
         let time_ms = (u64::from(backup.expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
         if backup.is_accepted {
             self.put(&AcceptedRequest(id))?;
         }
-        self.put(&RestoredRequest { id, note: backup.note.to_text(), time_ms })?;
+        self.put(&RestoredRequest { id, note: note.to_owned(), time_ms })?;
         self.put(&SentRequest { id, address: recipient.clone(), token: backup.token.clone() })
     }
 

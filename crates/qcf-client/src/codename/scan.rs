@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_protocol::{
     Digest, VerifiedCheckpoint, VerifiedPage,
-    backup::{BackupKey, BackupNote, RequestBackup},
+    backup::{BackupKey, RequestBackup},
     delay::MAX_PERIOD_COUNT,
 };
 use tokio::{sync::oneshot, time::timeout};
@@ -64,15 +64,18 @@ impl Entry for BackupScan {
 }
 
 impl BackupScan {
-    /// Returns them oldest first.
+    /// Returns them oldest first. Only [`Self::get_note`] has the note of each.
     pub fn list_backups(&self) -> Vec<RequestBackup> {
-        let add_note = |(backup, note): &(RequestBackup, String)| {
+        let add_acceptance = |(backup, _): &(RequestBackup, String)| {
             let mut backup = backup.clone();
-            backup.note = BackupNote::new(note);
             backup.is_accepted = self.accepted_ids.contains(&backup.id);
             backup
         };
-        self.backups.iter().map(add_note).collect()
+        self.backups.iter().map(add_acceptance).collect()
+    }
+
+    pub fn get_note(&self, request_id: &Digest) -> &str {
+        self.backups.iter().find(|(backup, _)| backup.id == *request_id).map_or("", |it| &it.1)
     }
 
     /// A trial is symmetric, and takes the same microseconds whether or not it matches.

@@ -131,7 +131,12 @@ impl Client {
     /// Sends the backups that the requests `ids` still lack, and waits for their receipts.
     async fn send_backups(&self, ids: Vec<Digest>) -> Result<Option<Refusal>, Error> {
         let (mut uploads, mut refusal) = (Vec::new(), None);
-        for id in ids {
+        // The time between two uploads must not depend on the compression of a note.
+        let notes = self.profile.run_blocking(move |profile| {
+            profile.read(|it| ids.iter().map(|id| Ok((*id, it.create_backup_note(id)?))).collect())
+        });
+        let notes: Vec<_> = notes.await?;
+        for (id, note) in notes {
             self.check_proxy().await?;
             let network = self.core.get_network();
             let backup = self.profile.run_blocking(move |profile| {
@@ -145,7 +150,7 @@ impl Client {
                     {
                         Ok(None)
                     }
-                    false => transaction.find_missing_backup(&id, &network),
+                    false => transaction.find_missing_backup(&id, Some(note.clone()), &network),
                 })
             });
             let Some(backup) = backup.await? else { continue };

@@ -111,10 +111,12 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    /// Returns what to seal for request `id`, unless it needs no backup or has a saved one.
+    /// Returns what to seal for request `id`, unless it needs no backup or has a saved one. A caller that
+    /// has been on the wire passes `note`, because the duration of its compression depends on its text.
     pub(super) fn find_missing_backup(
         &self,
         id: &Digest,
+        note: Option<BackupNote>,
         network: &Network,
     ) -> StorageResult<Option<(BackupKey, RequestBackup)>> {
         let (Some((backup_key, key, sent)), None::<SavedBackup>) =
@@ -122,25 +124,29 @@ impl Transaction<'_> {
         else {
             return Ok(None);
         };
+        let note = note.map_or_else(|| self.create_backup_note(id), Ok)?;
         let entry = self.get::<OutboxEntry>(id)?;
         let backup = match (&entry, self.get::<RestoredRequest>(id)?) {
             (Some(entry), _) => {
-                let note = self.get_sent_draft(id)?.map(|sent| sent.draft.note).unwrap_or_default();
-                Some(RequestBackup::new(
-                    *id,
-                    entry.get_log().period,
-                    &key,
-                    sent.token,
-                    BackupNote::new(&note),
-                ))
+                Some(RequestBackup::new(*id, entry.get_log().period, &key, sent.token, note))
             }
-            (None, restored) => restored.and_then(|it| recreate_backup(&it, &key, &sent, network)),
+            (None, restored) => {
+                restored.and_then(|it| recreate_backup(&it, &key, &sent, &note, network))
+            }
         };
         let describe_damage = || ProfileErrorKind::Damaged(format!("request {id} has no period"));
         let mut backup = backup.ok_or_else(describe_damage)?;
         backup.is_accepted = entry.is_some_and(|entry| entry.status.is_agreed())
             || self.get::<AcceptedRequest>(id)?.is_some();
         Ok(Some((backup_key, backup)))
+    }
+
+    pub(super) fn create_backup_note(&self, id: &Digest) -> StorageResult<BackupNote> {
+        let text = match self.get_sent_draft(id)? {
+            Some(sent) => Some(sent.draft.note),
+            None => self.get::<RestoredRequest>(id)?.map(|restored| restored.note),
+        };
+        Ok(BackupNote::new(&text.unwrap_or_default()))
     }
 
     /// Does nothing unless `id` is that of a pending backup.
@@ -237,6 +243,7 @@ fn recreate_backup(
     restored: &RestoredRequest,
     key: &ReplyKey,
     sent: &SentRequest,
+    note: &BackupNote,
     network: &Network,
 ) -> Option<RequestBackup> {
     let (schedule, expiry_ms) = (network.get_schedule(), restored.time_ms + SLOT_LIFETIME_MS + 1);
@@ -244,7 +251,7 @@ fn recreate_backup(
         schedule.get_period(expiry_ms.saturating_sub(schedule.get_max_lifetime_ms() + 1));
     let get_hash = |key: &ReplyKey| key.get_capability().select_mailbox().hash;
     (first_period..=schedule.get_period(expiry_ms)).find_map(|period| {
-        let (token, note) = (sent.token.clone(), BackupNote::new(&restored.note));
+        let (token, note) = (sent.token.clone(), note.clone());
         let mut backup = RequestBackup::new(restored.id, period, key, token, note);
         backup.expiry_s = u32::try_from(expiry_ms / 1000).ok()?;
         let candidate = backup.restore_key(network, &sent.address, backup.expiry_s)?;

@@ -100,6 +100,7 @@ impl<'a> Delivery<'a> {
             id: None,
             log: None,
             record_count: 1,
+            is_incomplete: false,
             address,
             session_key: None,
             is_accepted: false,
@@ -140,7 +141,9 @@ impl<'a> Delivery<'a> {
             };
             let (start_sender, mut start_receiver) = oneshot::channel();
             let (stored, is_stopped) = {
-                let mut store = pin!(self.store_envelope(draft.clone(), &prepared, start_sender));
+                let backup_note = content.get_backup_note().cloned();
+                let mut store =
+                    pin!(self.store_envelope(draft.clone(), backup_note, &prepared, start_sender));
                 tokio::select! {
                     biased;
                     stored = &mut store => (Some(stored), false),
@@ -237,6 +240,7 @@ impl<'a> Delivery<'a> {
     async fn store_envelope(
         &mut self,
         draft: Draft,
+        backup_note: Option<BackupNote>,
         prepared: &PreparedSend,
         start_sender: oneshot::Sender<()>,
     ) -> Result<(Digest, Option<(BackupKey, RequestBackup)>), Error> {
@@ -268,7 +272,8 @@ impl<'a> Delivery<'a> {
                 if record_count > 1 {
                     transaction.put(&RecordCount { id, count: record_count as u8 })?;
                 }
-                Ok(Ok(transaction.find_missing_backup(&id, &network)?.filter(|_| !has_backup)))
+                let backup = transaction.find_missing_backup(&id, backup_note, &network)?;
+                Ok(Ok(backup.filter(|_| !has_backup)))
             })
         });
         let stored = stored.await;
@@ -380,6 +385,11 @@ impl<'a> Delivery<'a> {
             if let Some(accepted) = collected.accepted {
                 self.report_acceptance(&accepted);
                 pending = accepted;
+            }
+            if collected.is_incomplete {
+                let report = &mut self.report;
+                (report.is_incomplete, report.is_accepted, report.acceptance_signers) =
+                    (true, false, None);
             }
             if collected.is_backup_saved {
                 self.report.backup_status = Some(BackupStatus::Saved);

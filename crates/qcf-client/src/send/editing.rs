@@ -229,9 +229,9 @@ impl Transaction<'_> {
         }
         // Only a refusal leaves the entry's own draft id free for another record.
         let id = match status {
-            SendStatus::Unresolvable | SendStatus::AcceptedWithoutReceipt => {
-                self.assign_resend_id(entry_id)?
-            }
+            SendStatus::Unresolvable
+            | SendStatus::AcceptedWithoutReceipt
+            | SendStatus::Incomplete => self.assign_resend_id(entry_id)?,
             _ => draft.id,
         };
         Ok(match self.get_draft_status(&id)? {

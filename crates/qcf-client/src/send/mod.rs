@@ -1,4 +1,4 @@
-//! Requests and replies: from a draft through the mixes to a receipt.
+//! Requests and replies: from a draft through the mixing to a receipt.
 //!
 //! Nothing that a sender does on her link depends on the recipient, on a receipt or on a decryption.
 
@@ -68,6 +68,9 @@ pub struct SendReport {
     pub log: Option<LogId>,
     /// The records of the note, without its backup. `id` and the receipt are those of the last.
     pub record_count: usize,
+    /// Whether only some of those arrive: see [`SendStatus::Incomplete`]. `outcome` is then
+    /// [`Outcome::Unresolvable`], and `is_accepted` is false.
+    pub is_incomplete: bool,
     /// The recipient; `None` for the reply to an anonymous request.
     pub address: Option<Address>,
     /// Present for a reply that was not refused.
@@ -93,7 +96,7 @@ pub struct SendReport {
 }
 
 impl Client {
-    /// Sends an anonymous request, and waits for its receipt: about 6 minutes at the default slot
+    /// Sends an anonymous request, and waits for its receipt: about 12 minutes at the default slot
     /// length. It needs no registration, and replies arrive in [`Mailbox::Reply`](crate::Mailbox).
     pub async fn send(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
         self.send_draft(&create_request_draft(recipient, note, false)).await

@@ -9,7 +9,7 @@ use qcf_protocol::Digest;
 /// ```no_run
 /// # use qcf_client::{Client, Draft, SendOptions};
 /// # async fn run(client: Client, draft: Draft) -> Result<(), Box<dyn std::error::Error>> {
-/// // Returns once the entry has the envelope. A later `Client::sync` collects the receipt.
+/// // Returns once the network has accepted the note. A later `Client::sync` collects the receipt.
 /// let options = SendOptions::default().without_waiting();
 /// let report = client.send_with_options(&draft, &options, std::future::pending()).await?;
 /// # Ok(())

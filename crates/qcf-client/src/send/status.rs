@@ -36,6 +36,9 @@ pub enum SendStatus {
     /// A quorum of servers has accepted the record, and no manifest gives its receipt: they have deleted its
     /// period, or it shares its fingerprint. In the latter case a search finds the receipt.
     AcceptedWithoutReceipt,
+    /// The operators have abandoned the batches of some records of the note, and not of all. Its recipient
+    /// sees which parts are missing.
+    Incomplete,
 }
 
 /// What a sender keeps to get the receipt of one envelope.
@@ -113,6 +116,7 @@ enum StoredStatus {
     ServersAccepted(u64, ServerState),
     SavedInManifest(Box<SavedProof>),
     AcceptedWithoutReceipt,
+    Incomplete,
 }
 
 /// What a call has learned or is about to do.
@@ -127,6 +131,8 @@ pub(super) enum SendEvent {
     /// The verified log of the expired record lacks it, or the manifest of its finished slot does.
     NotInLog,
     NoReceipt,
+    /// See [`SendStatus::Incomplete`].
+    PartAbandoned,
     /// A manifest lists the backup in the entry's own submission.
     BackupSaved,
     /// Replaces what has been downloaded of the entry's manifests.
@@ -136,15 +142,12 @@ pub(super) enum SendEvent {
 impl SendStatus {
     /// Returns whether no call will try to learn more, unless the user asks for a search.
     pub fn is_final(&self) -> bool {
-        matches!(
-            self,
-            Self::Saved(_) | Self::Refused | Self::Unresolvable | Self::AcceptedWithoutReceipt
-        )
+        self.is_resolved() || matches!(self, Self::Unresolvable | Self::AcceptedWithoutReceipt)
     }
 
-    /// Returns whether the record is saved or refused, which nothing changes.
+    /// Returns whether the record is saved, refused or incomplete, which nothing changes.
     pub fn is_resolved(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Refused)
+        matches!(self, Self::Saved(_) | Self::Refused | Self::Incomplete)
     }
 
     /// Returns whether the network holds the envelope or the record.
@@ -175,6 +178,11 @@ impl SendStatus {
         }
     }
 
+    /// Returns whether the manifests of its slots will tell its outcome, which no search does sooner.
+    pub fn awaits_manifest(&self) -> bool {
+        self.get_pending_receipt().is_some_and(PendingReceipt::has_manifest)
+    }
+
     /// Returns whether the record awaits its receipt in one submission with its backup.
     pub(super) fn has_pending_backup(&self) -> bool {
         self.get_pending_receipt().is_some_and(PendingReceipt::has_backup)
@@ -185,7 +193,8 @@ impl SendStatus {
         use SendStatus::{Accepted, Refused, Saved, Unresolvable, Uploading};
         match (self, event) {
             (Saved(old), SendEvent::Saved(proof)) if !old.is_transferable() => Saved(proof),
-            (status @ (Saved(_) | Refused), _) => status,
+            (status, _) if status.is_resolved() => status,
+            (_, SendEvent::PartAbandoned) => Self::Incomplete,
             (_, SendEvent::Saved(proof)) => Saved(proof),
             (status, SendEvent::NoReceipt | SendEvent::NotInLog)
                 if status == Self::AcceptedWithoutReceipt =>
@@ -242,6 +251,7 @@ impl BorshSerialize for SendStatus {
             Self::Refused => StoredStatus::Refused,
             Self::Unresolvable => StoredStatus::Unresolvable,
             Self::AcceptedWithoutReceipt => StoredStatus::AcceptedWithoutReceipt,
+            Self::Incomplete => StoredStatus::Incomplete,
             Self::Uploading(pending, envelope) => match pending.state {
                 PathState::Mix(slot, secrets) => StoredStatus::MixUploading(
                     Box::new((slot, pending.due_ms, secrets)),
@@ -269,6 +279,7 @@ impl BorshDeserialize for SendStatus {
             StoredStatus::Refused => Self::Refused,
             StoredStatus::Unresolvable => Self::Unresolvable,
             StoredStatus::AcceptedWithoutReceipt => Self::AcceptedWithoutReceipt,
+            StoredStatus::Incomplete => Self::Incomplete,
             StoredStatus::MixUploading(pending, envelope) => {
                 Self::Uploading(Box::new((*pending).into()), EncodedEnvelope(envelope.to_vec()))
             }

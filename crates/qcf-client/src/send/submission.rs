@@ -23,7 +23,7 @@ pub(super) enum SendContent<'a> {
     Backup(&'a BackupKey, &'a RequestBackup),
 }
 
-impl SendContent<'_> {
+impl<'a> SendContent<'a> {
     /// Returns the number of records, each for a slot of its own, without a note's backup.
     pub fn get_slot_count(self) -> usize {
         match self {
@@ -33,7 +33,12 @@ impl SendContent<'_> {
     }
 
     pub fn has_note_backup(self) -> bool {
-        matches!(self, Self::Note(_, Some(_)))
+        self.get_backup_note().is_some()
+    }
+
+    pub fn get_backup_note(self) -> Option<&'a BackupNote> {
+        let Self::Note(_, Some((_, note))) = self else { return None };
+        Some(note)
     }
 
     /// See [`CheckedDraft::get_slot_limit`].

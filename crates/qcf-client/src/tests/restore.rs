@@ -150,7 +150,7 @@ async fn killed_restore_keeps_no_secrets_of_a_closed_request_and_continues() {
     let [backup] = &scans[0].list_backups()[..] else { panic!("the scan has found no backup") };
     let secrets = borsh::to_vec(backup).unwrap().split_off(size_of::<(Digest, u32, u32)>());
     assert!(
-        backup.note.to_text().is_empty() && secrets.iter().all(|byte| *byte == 0),
+        scans[0].get_note(&backup.id).is_empty() && secrets.iter().all(|byte| *byte == 0),
         "the scan holds the closed request's secrets"
     );
     pair.simulation.lock().clear_downlink();

@@ -312,7 +312,7 @@ fn send_that_awaits_its_slot_is_called_neither_unknown_nor_misaddressed() {
     let thread = source.build_command(&["thread", sent["id"].as_str().unwrap()]).run_text();
     assert!(thread.stdout.contains("awaiting its receipt"), "{thread:?}");
     let resend = source.run(&["send", "--draft", sent["id"].as_str().unwrap(), "--yes"]);
-    resend.expect_error(2, "qcf outbox --search");
+    resend.expect_error(2, "`qcf outbox` shows its state");
     let restore = source.build_command(&["restore", REPORTER, "--temporary"]);
     let restore = restore.with_option("--codename-file", &file).run_text();
     assert!(restore.stdout.contains("may still be on its way"), "{restore:?}");

@@ -44,6 +44,8 @@ pub(crate) struct Collected {
     pub accepted: Option<PendingReceipt>,
     /// Whether the submission has a backup, which is saved.
     pub is_backup_saved: bool,
+    /// See [`SendStatus::Incomplete`]. `outcome` is then [`Outcome::Unresolvable`].
+    pub is_incomplete: bool,
     pub traffic: Traffic,
 }
 
@@ -81,14 +83,19 @@ pub(super) async fn prepare_envelope(
 }
 
 impl Collected {
+    fn new(outcome: Outcome, traffic: Traffic) -> Self {
+        Self { outcome, accepted: None, is_backup_saved: false, is_incomplete: false, traffic }
+    }
+
     /// Returns what the profile does not have yet.
     pub(super) fn list_events(&self) -> Vec<SendEvent> {
         let acknowledgement = self.accepted.clone().map(|it| SendEvent::Acknowledged(Box::new(it)));
         let backup = self.is_backup_saved.then_some(SendEvent::BackupSaved);
-        [acknowledgement, backup, SendEvent::from_outcome(&self.outcome)]
-            .into_iter()
-            .flatten()
-            .collect()
+        let result = match self.is_incomplete {
+            true => Some(SendEvent::PartAbandoned),
+            false => SendEvent::from_outcome(&self.outcome),
+        };
+        [acknowledgement, backup, result].into_iter().flatten().collect()
     }
 }
 
@@ -131,7 +138,7 @@ impl PendingReceipt {
                 let pending = mix::load_pending_receipt(slot, self.due_ms, secrets);
                 let (outcome, traffic) =
                     core.collect_receipt_with_guard(&pending, time_ms, guard).await;
-                Collected { outcome, accepted: None, is_backup_saved: false, traffic }
+                Collected::new(outcome, traffic)
             }
             PathState::Servers(state) => {
                 let due_ms = self.due_ms;

@@ -88,13 +88,14 @@ pub async fn collect_receipt<G>(
     guard: G,
 ) -> Collected {
     let Some(sent) = load_submission(state) else {
-        let (outcome, traffic) = (Outcome::Unresolvable, Traffic::default());
-        return Collected { outcome, accepted: None, is_backup_saved: false, traffic };
+        return Collected::new(Outcome::Unresolvable, Traffic::default());
     };
     let Resolution { mut outcomes, accepted, traffic } =
         core.resolve_with_shared(&sent, time_ms, progress, shared, guard).await;
     let backup_outcome = outcomes.pop_if(|_| state.has_backup);
+    let is_abandoned = |it: &Outcome| matches!(it, Outcome::Refused(Refusal::BatchAbandoned));
     Collected {
+        is_incomplete: outcomes.iter().any(is_abandoned) && !outcomes.iter().all(is_abandoned),
         outcome: combine_outcomes(outcomes),
         accepted: accepted.map(|it| create_pending_receipt(&it, state.has_backup, due_ms)),
         is_backup_saved: matches!(backup_outcome, Some(Outcome::Saved(_))),

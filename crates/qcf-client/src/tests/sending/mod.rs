@@ -2,6 +2,7 @@
 
 mod backups;
 mod collection;
+mod explanations;
 mod locks;
 mod suspensions;
 

@@ -223,7 +223,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                 _ if entry.status.is_accepted() && !entry.is_reply() => p.hint { "Replies appear in your " a href="./" { "inbox" } " and can come for 30 days. " (describe_reply_retention(&app.client.get_core().get_network())) },
                 _ => {}
             }
-            @if is_overdue {
+            @if is_overdue && !entry.status.awaits_manifest() {
                 h2 { "If the receipt does not come" }
                 p.hint { (describe_search(&app.client.get_core().get_network())) }
                 (search_button)

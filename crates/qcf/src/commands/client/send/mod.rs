@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use qcf_client::{BackupStatus, Client, Draft, MAX_SHORT_SLOT_S, Outcome, Profile, Recipient};
+use qcf_client::{BackupStatus, Client, Draft, MAX_SHORT_SLOT_S, Outcome, Recipient};
 use zeroize::Zeroizing;
 
 use self::{
@@ -24,7 +24,7 @@ use super::{
     receipt::{check_receipt_path, write_receipt},
 };
 use crate::{
-    describe_send::{NAMED_REQUEST_WARNING, describe_input_doubts, describe_resend},
+    describe_send::{NAMED_REQUEST_WARNING, describe_input_doubts, describe_unknown_copy},
     outcome::{CommandError, CommandResult, Format, OrBadInput, print_diagnostic, print_warning},
     runtime::{block_on, listen_for_termination},
 };
@@ -101,14 +101,12 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
         print_diagnostic(NAMED_REQUEST_WARNING);
     }
     if let Some(prefix) = &arguments.draft {
-        return common.run(Mode::StoredDraft, format, |profile| {
+        return common.run(Mode::StoredDraft, format, |client| {
+            let (profile, network) = (client.get_profile(), client.get_core().get_network());
             let mut edit = find_draft(profile, prefix)?;
-            if let Some(id) = profile.find_unknown_copy(&edit.draft).map_err(convert_error)? {
-                common.confirm_doubts(&describe_resend(
-                    &format_search_command(&id),
-                    &common.client.profile.load_network()?,
-                ))?;
-            }
+            let offer =
+                describe_unknown_copy(profile, &edit.draft, format_search_command, &network);
+            offer.map_err(convert_error)?.map(|text| common.confirm_doubts(&text)).transpose()?;
             arguments.change_recipient(&mut edit.draft.recipient)?;
             if arguments.edit || common.note.is_some() {
                 edit.draft =
@@ -141,8 +139,8 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
 }
 
 pub fn run_reply(arguments: ReplyArguments, format: Format) -> CommandResult {
-    arguments.common.run(Mode::NewNote, format, |profile| {
-        let request_id = profile.find_id(&arguments.id).map_err(convert_error)?;
+    arguments.common.run(Mode::NewNote, format, |client| {
+        let request_id = client.get_profile().find_id(&arguments.id).map_err(convert_error)?;
         arguments.common.create_draft(Recipient::SenderOf { request_id }).map(Into::into)
     })
 }
@@ -188,13 +186,14 @@ impl CommonArguments {
     ) -> Result<(), CommandError> {
         let draft = &edit.draft;
         // A script may well send one text several times.
-        let copy_id = match mode == Mode::NewNote && is_interactive() {
-            true => client.get_profile().find_unknown_copy(draft).map_err(convert_error)?,
+        let network = client.get_core().get_network();
+        let offer = match mode == Mode::NewNote && is_interactive() {
+            true => {
+                describe_unknown_copy(client.get_profile(), draft, format_search_command, &network)
+                    .map_err(convert_error)?
+            }
             false => None,
         };
-        let offer = copy_id.map(|id| {
-            describe_resend(&format_search_command(&id), &client.get_core().get_network())
-        });
         let doubts = describe_input_doubts(client, draft, self.note.is_some());
         let texts = Vec::from_iter(offer.into_iter().chain(doubts));
         if texts.is_empty() || self.yes {
@@ -220,12 +219,12 @@ impl CommonArguments {
         &self,
         mode: Mode,
         format: Format,
-        get_draft: impl FnOnce(&Profile) -> Result<DraftEdit, CommandError>,
+        get_draft: impl FnOnce(&Client) -> Result<DraftEdit, CommandError>,
     ) -> CommandResult {
         self.receipt.as_deref().map(check_receipt_path).transpose()?;
         let client = self.client.open_client_in(mode == Mode::Temporary)?;
         client.get_privacy_warning().iter().for_each(print_warning);
-        let mut edit = get_draft(client.get_profile())?;
+        let mut edit = get_draft(&client)?;
         self.send_draft(&client, &mut edit, mode, format)
             .map_err(|error| keep_draft_after(error, client.get_profile(), edit))
     }

@@ -82,6 +82,9 @@ pub fn create_report(
         Outcome::Saved(receipt) => ("saved", Exit::Done, Some(receipt), None),
         Outcome::Refused(refusal) => ("refused", Exit::Refused, None, Some(refusal.to_string())),
         Outcome::Unknown(cause) => ("unknown", Exit::Unknown, None, Some(cause.to_string())),
+        Outcome::Unresolvable if report.is_incomplete => {
+            ("unknown", Exit::Unknown, None, Some("only a part of the note arrives".to_owned()))
+        }
         Outcome::Unresolvable => {
             ("unknown", Exit::Unknown, None, Some("no receipt will come".to_owned()))
         }
@@ -135,6 +138,9 @@ pub fn create_report(
                 "continues the send, so run it soon".to_owned()
             },
         ),
+        Outcome::Unresolvable if report.is_incomplete => {
+            format!("Incomplete for {recipient}.\n{}", describe_outcome(report, network))
+        }
         Outcome::Unresolvable if signers.is_some() => {
             format!("Accepted for {recipient}.\n{}", describe_outcome(report, network))
         }

@@ -1,0 +1,86 @@
+//! What a sender is told, and whether that is true.
+
+use qcf_protocol::mixing::get_manifest_log;
+
+use super::*;
+use crate::{
+    explanation::{describe_empty_restore, describe_outcome, describe_resend, get_status_name},
+    tests::note_parts::create_long_text,
+};
+
+const SLOT_MS: u64 = SLOT_S as u64 * 1000;
+
+#[tokio::test(start_paused = true)]
+async fn note_with_an_abandoned_part_is_incomplete_and_can_be_sent_again() {
+    for abandoned_indexes in [0..1, 1..4] {
+        let simulation = Simulation::with_slots(4, SLOT_S);
+        let (user, draft) = (User::new(&simulation), create_draft(&create_long_text(1000)));
+        let options = SendOptions::default().with_several_records();
+        let abandon_batches = async {
+            sleep(Duration::from_secs(60)).await;
+            simulation.advance_time(5 * SLOT_MS);
+            let mut state = simulation.lock();
+            state.finish_batches();
+            let manifests = state.ledger.logs.get_mut(&get_manifest_log(0)).unwrap();
+            assert_eq!(manifests.len(), 4);
+            manifests.drain(abandoned_indexes);
+        };
+        let (report, ()) =
+            tokio::join!(user.send_with_options(&draft, &options, pending()), abandon_batches);
+        let report = report.unwrap();
+
+        let explanation = describe_outcome(&report, &simulation.initial_network);
+        assert!(explanation.ends_with("Send the note again."), "{explanation}");
+        assert!(report.is_incomplete && !report.is_accepted);
+        assert_eq!(get_status_name(&search_status(&user).await, None), "Incomplete");
+        assert!(!names_a_mailbox(&simulation));
+        let copy = user.get_profile().begin_resend(&report.id.unwrap()).unwrap();
+        let report = user.send_with_options(&copy, &options, pending()).await.unwrap();
+        assert!(matches!(report.outcome, Outcome::Saved(_)), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_restore_names_a_wait_that_covers_the_longest_note() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let codename = user.get_codename().await.unwrap();
+    let (draft, start_ms) =
+        (create_draft(&create_long_text(1000)), simulation.lock().ledger.time_ms);
+    let options = SendOptions::default().with_several_records().without_waiting();
+    let report = user.send_with_options(&draft, &options, pending()).await.unwrap();
+
+    let advice = describe_empty_restore(&simulation.initial_network);
+    let minutes: u64 = advice.split(' ').find_map(|word| word.parse().ok()).unwrap();
+    assert!(minutes * 60_000 <= 5 * SLOT_MS, "{advice}");
+    simulation.lock().ledger.time_ms = start_ms + minutes * 60_000;
+    let restored = User::new(&simulation).restore_requests(&get_ada(), &codename).await.unwrap();
+    assert_eq!(restored.request_ids, [report.id.unwrap()], "{advice}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_note_that_awaits_its_manifest_is_offered_no_search() {
+    let overload = MixingBehavior::RejectUpload(Rejection::Overloaded);
+    for (behavior, expected) in [(MixingBehavior::Honest, "twice"), (overload, "may still arrive")]
+    {
+        let simulation = Simulation::with_slots(4, SLOT_S);
+        let user = User::new(&simulation);
+        simulation.set_mixing_behavior(behavior);
+        let _ = send_without_waiting(&user).await;
+        let status = user.get_profile().list_outbox().unwrap().remove(0).status;
+        let text = describe_resend(&status, "Press Search.", &simulation.initial_network);
+        assert!(text.contains(expected) && !text.to_lowercase().contains("search"), "{text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_request_is_not_described_as_lacking_only_its_backup() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    user.get_codename().await.unwrap();
+    simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+    let (draft, stop) = (create_draft("note"), sleep(Duration::from_secs(30)));
+    let report = user.send_with_options(&draft, &SendOptions::default(), stop).await.unwrap();
+    let text = describe_outcome(&report, &simulation.initial_network);
+    assert!(text.contains("may or may not arrive") && !text.contains("backup"), "{text}");
+}
