@@ -18,7 +18,7 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct CertificateCache {
     finalized_view: u64,
-    /// The highest view with a verified finalization, which the engine may not have processed yet.
+    /// The highest view with a finalization that the engine has accepted, and may not have processed yet.
     decided_view: u64,
     by_view: BTreeMap<u64, Vec<(VoteSubject, EngineCertificate)>>,
 }
@@ -40,9 +40,6 @@ impl CertificateCache {
         subject: VoteSubject,
         certificate: &EngineCertificate,
     ) {
-        if matches!(subject, VoteSubject::Finalize { .. }) {
-            self.decided_view = view.max(self.decided_view);
-        }
         if view > self.finalized_view && self.get_certificate(view, &subject).is_none() {
             self.by_view.entry(view).or_default().push((subject, certificate.clone()));
         }
@@ -50,6 +47,10 @@ impl CertificateCache {
 
     pub(crate) fn get_finalized_view(&self) -> u64 {
         self.finalized_view
+    }
+
+    pub(crate) fn mark_view_decided(&mut self, view: u64) {
+        self.decided_view = view.max(self.decided_view);
     }
 
     /// Once true, it stays true.

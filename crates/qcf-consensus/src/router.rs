@@ -10,7 +10,7 @@ use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_cryptography::sha256;
-use qcf_protocol::{ServerIndex, VoteSubject};
+use qcf_protocol::{Digest, ServerIndex, VoteSubject};
 
 use crate::{
     Channel, PeerKey, PeerSender, Timeouts, VoteRouting,
@@ -235,9 +235,16 @@ impl Router {
     }
 
     fn defer_certificate(&mut self, content: Bytes, bytes: &Bytes) -> Option<(u64, bool)> {
-        let key = match Certificate::<Scheme, sha256::Digest>::decode_cfg(content, &()).ok()? {
-            Certificate::Notarization(notarization) => (notarization.view().get(), false),
-            Certificate::Finalization(finalization) => (finalization.view().get(), true),
+        let certificate = Certificate::<Scheme, sha256::Digest>::decode_cfg(content, &()).ok()?;
+        let (key, replaces_own_vote) = match certificate {
+            Certificate::Notarization(notarization) => ((notarization.view().get(), false), false),
+            Certificate::Finalization(finalization) => {
+                let (view, proposal) = (finalization.view().get(), finalization.proposal);
+                let (parent_view, block) = (proposal.parent.get(), Digest(proposal.payload.0));
+                let vote = VoteSubject::Finalize { parent_view, block };
+                let has_voted = self.scheme.get_cast_votes().contains(view, vote);
+                ((view, true), self.own_index.is_some() && !has_voted)
+            }
             Certificate::Nullification(_) => return None,
         };
         // The engine repeats a certificate only when it is stuck; then everyone gets it.
@@ -247,7 +254,8 @@ impl Router {
         }
         let is_collector = self.routing == VoteRouting::Collectors
             && self.own_index.is_some_and(|index| self.list_collectors(key.0).contains(&index));
-        if !is_first || is_collector {
+        // If the faulty servers withhold their finalize votes, the peers need this server's or the certificate.
+        if !is_first || is_collector || replaces_own_vote {
             return None;
         }
         // Faulty servers can withhold their votes from the next leader, which must not enter its

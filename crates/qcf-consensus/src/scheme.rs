@@ -237,8 +237,13 @@ impl Verifier for Scheme {
         certificate: &EngineCertificate,
         _strategy: &impl Strategy,
     ) -> bool {
-        self.convert_subject(subject)
-            .is_some_and(|(view, subject)| self.verify_quorum(view, subject, certificate))
+        let Some((view, subject)) = self.convert_subject(subject) else { return false };
+        let is_valid = self.verify_quorum(view, subject, certificate);
+        // The engine processes each certificate that it verifies, but not each that the inbox does.
+        if is_valid && matches!(subject, VoteSubject::Finalize { .. }) {
+            self.lock_certificates().mark_view_decided(view);
+        }
+        is_valid
     }
 
     fn is_batchable() -> bool {

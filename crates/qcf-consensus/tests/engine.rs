@@ -88,6 +88,37 @@ fn unrequested_resolver_response_does_not_hide_the_same_certificate() {
     });
 }
 
+/// Four peers vote to finalize, and lack one vote. The faulty ones complete the certificate and show it
+/// only to this server, before its vote. See `journal/bug-stall-2.md`.
+#[test]
+fn finalization_from_a_faulty_peer_does_not_keep_the_other_peers_from_theirs() {
+    let is_sent_to_peer = |channel| {
+        let mut is_sent = false;
+        run_test(async |fixture| {
+            fixture.restart_engine(Some(0));
+            let finalization = fixture.certify(1, FINALIZE, OWN_INDEX);
+            let mut messages =
+                Vec::from_iter((1..5).map(|peer| fixture.create_vote(peer, 1, FINALIZE)));
+            messages.push(match channel {
+                Channel::Resolver => (channel, 6, to_resolver_response(&finalization)),
+                _ => (channel, 6, finalization.clone()),
+            });
+            fixture.deliver_all(messages).await;
+            let notarization = fixture.certify(1, NOTARIZE, OWN_INDEX);
+            fixture.deliver_all(vec![(Channel::Certificates, 1, notarization)]).await;
+            fixture.engine.flush_deferred(fixture.context.current() + 2 * ROUND_TRIP);
+
+            let sufficient_messages = [finalization, fixture.create_vote(OWN_INDEX, 1, FINALIZE).2];
+            let peer = fixture.keys.network.get_config().roster.members[1].descriptor.identity_key;
+            is_sent = fixture.peers.messages.lock().iter().any(|(recipients, bytes)| {
+                recipients.contains(&peer) && sufficient_messages.contains(bytes)
+            });
+        });
+        is_sent
+    };
+    assert_eq!([Channel::Resolver, Channel::Certificates].map(is_sent_to_peer), [true, true]);
+}
+
 #[test]
 fn flood_of_one_peer_displaces_no_vote_of_another() {
     run_test(async |fixture| {
@@ -231,12 +262,14 @@ struct Fixture {
 struct PeerRecorder {
     blocked: Mutex<Vec<PeerKey>>,
     vote_views: Mutex<Vec<u64>>,
+    messages: Mutex<Vec<(Vec<PeerKey>, Bytes)>>,
 }
 
 type Message = (Channel, ServerIndex, Bytes);
 
 impl PeerSender for PeerRecorder {
-    fn send(&self, channel: Channel, _: &[PeerKey], bytes: Bytes) {
+    fn send(&self, channel: Channel, recipients: &[PeerKey], bytes: Bytes) {
+        self.messages.lock().push((recipients.to_vec(), bytes.clone()));
         if channel == Channel::Votes {
             self.vote_views.lock().push(decode_vote(&bytes).unwrap().view);
         }
