@@ -15,6 +15,7 @@ use crate::{
     database::APPLICATION_ID,
     database_file::is_absent,
     journal::{CHANGE_COUNTER_OFFSETS, remove_orphaned_journal},
+    layout::mark_rewrite_pending,
     permissions::restrict_directory,
     transaction::{Cache, encode},
 };
@@ -50,6 +51,7 @@ pub(crate) fn create_file(
     create_schema(&connection, cipher, schema)?;
     // It then has the layout of a used file with as many blocks.
     if cipher.is_encrypted() {
+        mark_rewrite_pending(&connection)?;
         connection.execute_batch("VACUUM")?;
     }
     drop(connection);

@@ -14,6 +14,7 @@ use crate::{
 
 /// The `schema_version` of a file that awaits its rewrite. SQLite increments it in the same commit as that
 /// rewrite, so a kill loses no pending one, and the file does not show how many it has had.
+/// A connection keeps the root pages that it has read for a value, so only a rewritten file may get this one.
 const PENDING_SCHEMA_VERSION: u64 = 1000;
 /// A rewrite takes the file's size in memory and twice in writes. These 2 MB hold about 3,500 received
 /// messages, and more notes than anyone sends.
@@ -30,19 +31,27 @@ impl Database {
     /// Rewrites an encrypted file. A failure changes nothing, and must not hide the preceding commit.
     pub(crate) fn normalize_layout(&mut self) {
         if self.is_encrypted() {
-            let renumbered = self.run_transaction(TransactionBehavior::Immediate, |transaction| {
-                transaction.renumber_rows()?;
-                transaction.mark_layout_changed()
-            });
-            let _ = renumbered.and_then(|()| self.rewrite_file());
+            let _ = self.renumber_and_rewrite();
         }
+    }
+
+    fn renumber_and_rewrite(&mut self) -> StorageResult<()> {
+        if read_pragma(self.get_connection(), "schema_version")? < PENDING_SCHEMA_VERSION {
+            self.rewrite_file()?;
+        }
+        self.run_transaction(TransactionBehavior::Immediate, |transaction| {
+            transaction.renumber_rows()?;
+            mark_rewrite_pending(transaction.inner)
+        })?;
+        self.rewrite_file()
     }
 }
 
 impl Transaction<'_> {
+    /// A file with a lower `schema_version` awaits its rewrite already.
     pub(crate) fn mark_layout_changed(&self) -> StorageResult<()> {
-        if read_pragma(self.inner, "schema_version")? != PENDING_SCHEMA_VERSION {
-            self.inner.pragma_update(None, "schema_version", PENDING_SCHEMA_VERSION as u32)?;
+        if read_pragma(self.inner, "schema_version")? > PENDING_SCHEMA_VERSION {
+            mark_rewrite_pending(self.inner)?;
         }
         Ok(())
     }
@@ -58,7 +67,11 @@ impl Transaction<'_> {
     }
 }
 
-/// A file of an earlier release has another `schema_version` too, and so gets one rewrite.
+pub(crate) fn mark_rewrite_pending(connection: &Connection) -> StorageResult<()> {
+    Ok(connection.pragma_update(None, "schema_version", PENDING_SCHEMA_VERSION as u32)?)
+}
+
+/// A file of an earlier release has another `schema_version` too, and so is due.
 fn is_rewrite_due(connection: &Connection) -> StorageResult<bool> {
     if read_pragma(connection, "schema_version")? == PENDING_SCHEMA_VERSION + 1 {
         return Ok(false);
@@ -100,6 +113,35 @@ mod tests {
             false => it.delete_row("spool", &[index; 32]).map(drop),
         };
         storage.write(write).unwrap();
+    }
+
+    /// See `journal/bug-layout-1.md`.
+    #[test]
+    fn idle_connection_follows_the_first_rewrite_of_a_file_of_an_earlier_release() {
+        let directory = tempfile::tempdir().unwrap();
+        drop(open_with_secret(directory.path(), SECRET).unwrap());
+        // Release 0.3 created the index before the manifest, and a rewrite exchanges their root pages.
+        let earlier_layout = "CREATE TEMP TABLE saved AS SELECT value FROM manifest;
+            DROP TABLE manifest; DROP INDEX entry_by_kind; CREATE INDEX entry_by_kind ON entry (kind);
+            CREATE TABLE manifest (value BLOB NOT NULL); INSERT INTO manifest SELECT value FROM saved;
+            PRAGMA schema_version = 4";
+        let connection = rusqlite::Connection::open(directory.path().join(FILE_NAME)).unwrap();
+        connection.execute_batch(earlier_layout).unwrap();
+        drop(connection);
+
+        let [fetching, idle] =
+            [(); 2].map(|()| open_with_secret(directory.path(), SECRET).unwrap());
+        let start_fetch = |index| {
+            set_queued_page(&fetching, 0, true);
+            fetching.write(|it| it.write_block(BlockKind::InboxSegment, index, b"tip")).unwrap();
+        };
+        start_fetch(1);
+        assert_eq!(list_rows(&idle), []);
+        set_queued_page(&fetching, 0, false);
+        start_fetch(2);
+        idle.write(|it| it.put(&Row(1, "draft".into()))).unwrap();
+        idle.check_integrity().unwrap();
+        assert_eq!(list_rows(&fetching), [Row(1, "draft".into())]);
     }
 
     #[test]
