@@ -21,7 +21,7 @@ use qcf_channel::{
 };
 use qcf_crypto::ed25519;
 use qcf_protocol::{
-    RelayEntry, codec,
+    RelayEntry, VerifyError, codec,
     oblivious::{MAX_SEALED_SIZE, RelayGreeting, VerifiedGatewayKey},
 };
 use rand::seq::SliceRandom;
@@ -352,6 +352,9 @@ impl Relay {
         options: DialOptions,
     ) -> Result<RelayConnection, ErrorKind> {
         let DialOptions { route: Route { silence_timeout, .. }, proxy, meter, progress } = options;
+        if let Err(error @ VerifyError::InvalidRelayAddress(_)) = self.entry.validate() {
+            return Err(self.describe_failure(error));
+        }
         let address = &self.entry.get_endpoint();
         let stream = match proxy {
             None => self.check_stage(progress.run_stage(Stage::Tcp, connect_tcp(address)).await)?,

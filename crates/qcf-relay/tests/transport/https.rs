@@ -67,6 +67,17 @@ async fn url_needs_a_current_certificate_for_its_name_from_a_trusted_authority_a
     }
 }
 
+/// See `journal/bug-https-2.md`.
+#[tokio::test]
+async fn malformed_url_is_named_as_the_cause() {
+    let mut cluster = Cluster::prepare(1);
+    for address in ["http://localhost:9", "https://localhost:9/tips?a", "localhost:9/tips"] {
+        cluster.relay_entries[0].address = address.into();
+        let error = try_read(&cluster).await.unwrap_err();
+        assert!(error.contains("HOST:PORT or https://HOST/PATH"), "{error}");
+    }
+}
+
 /// The interceptor passes every byte on.
 #[tokio::test]
 async fn relay_that_is_listed_by_address_is_refused_behind_an_interceptor_with_a_trusted_certificate()

@@ -1,7 +1,9 @@
 //! The proxy options of every command that calls servers.
 
+use std::ffi::OsStr;
+
 use anyhow::anyhow;
-use clap::Args;
+use clap::{Arg, Args, Command, builder::TypedValueParser, error::ErrorKind};
 use qcf_client::transport::{is_http_proxy, parse_proxy_url};
 
 use crate::outcome::{CommandError, OrBadInput, print_warning};
@@ -15,13 +17,35 @@ const STANDARD_VARIABLES: [&str; 4] = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY"
 pub struct ProxyArguments {
     /// Make every connection through this SOCKS5 proxy, such as Tor. A profile keeps it until
     /// `qcf proxy --remove`
-    #[arg(long, env = SOCKS5_VARIABLE, value_name = "HOST:PORT", value_parser = parse_socks5)]
+    #[arg(long, env = SOCKS5_VARIABLE, hide_env_values = true, value_name = "HOST:PORT")]
+    #[arg(value_parser = ProxyParser(parse_socks5))]
     socks5: Option<String>,
     /// Like --socks5, for socks5://HOST:PORT or http://[USER:PASSWORD@]HOST:PORT. An HTTP proxy sees
     /// when this device connects to which relay
     #[arg(long, env = PROXY_VARIABLE, hide_env_values = true, value_name = "URL")]
-    #[arg(value_parser = parse_proxy_url, conflicts_with = "socks5")]
+    #[arg(value_parser = ProxyParser(parse_proxy_url), conflicts_with = "socks5")]
     proxy: Option<String>,
+}
+
+/// Its error omits the value, which may hold a password.
+#[derive(Clone)]
+pub struct ProxyParser(pub fn(&str) -> Result<String, &'static str>);
+
+impl TypedValueParser for ProxyParser {
+    type Value = String;
+
+    fn parse_ref(
+        &self,
+        _command: &Command,
+        argument: Option<&Arg>,
+        value: &OsStr,
+    ) -> Result<String, clap::Error> {
+        value.to_str().ok_or("expected UTF-8").and_then(self.0).map_err(|cause| {
+            let name = argument.map(Arg::to_string).unwrap_or_default();
+            let message = format!("invalid value for '{name}': {cause}");
+            clap::Error::raw(ErrorKind::ValueValidation, message)
+        })
+    }
 }
 
 impl ProxyArguments {

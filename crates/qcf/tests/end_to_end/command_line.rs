@@ -154,6 +154,24 @@ fn profile_keeps_an_http_proxy_which_resolves_names_and_no_output_has_its_passwo
     both.with_variable("QCF_SOCKS5", "127.0.0.1:9").run_json().expect_error(2, "--socks5");
 }
 
+/// See `journal/bug-https-1.md`.
+#[test]
+fn error_for_an_invalid_proxy_omits_its_password() {
+    for value in ["https://Ada:Secret@proxy:1", "http://Ada:Secret@proxy", "Ada:Secret@proxy:1"] {
+        for command in [
+            QcfCommand::new(&["fetch"]).with_variable("QCF_PROXY", value),
+            QcfCommand::new(&["fetch"]).with_variable("QCF_SOCKS5", value),
+            QcfCommand::new(&["proxy", value]),
+        ] {
+            let output = command.run_json();
+            output.expect_error(2, "HOST:PORT");
+            assert!(!(output.stdout + &output.stderr).contains("Secret"), "{value}");
+        }
+        let help = QcfCommand::new(&["fetch", "--help"]).with_variable("QCF_SOCKS5", value);
+        assert!(!help.run_json().stdout.contains("Secret"));
+    }
+}
+
 #[test]
 fn unexpanded_tilde_names_the_home_directory_or_is_refused() {
     let [home, work_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());

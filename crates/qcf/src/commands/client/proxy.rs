@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::context::{ProfileArguments, convert_error};
 use crate::{
-    commands::proxy::parse_proxy,
+    commands::proxy::{ProxyParser, parse_proxy},
     outcome::{CommandResult, Report},
 };
 
@@ -14,7 +14,7 @@ use crate::{
 pub struct Arguments {
     /// Make every connection of the profile through this proxy: the HOST:PORT of a SOCKS5 proxy, or
     /// http://[USER:PASSWORD@]HOST:PORT
-    #[arg(value_name = "PROXY", value_parser = parse_proxy)]
+    #[arg(value_name = "PROXY", value_parser = ProxyParser(parse_proxy))]
     address: Option<String>,
     /// Connect directly again. Relays then see this device's address when it checks for replies
     #[arg(long, conflicts_with = "address")]
