@@ -55,8 +55,10 @@ def apply_lying_modes(context: Context) -> None:
 def apply_mixing_modes(context: Context) -> None:
     cluster = context.cluster
     cluster.corrupt(context.draw_servers(cluster.fault_limit))
-    for mode in MIXING_MODES:
+    for number, mode in enumerate(MIXING_MODES):
         cluster.set_byzantine_mode(mode, "mixing_mode")
+        # A new epoch clears the penalties, with which the liars would get no turn and no job.
+        cluster.change_parameters(f"--challenge-difficulty={1001 + number}")
         time.sleep(LYING_MODE_DURATION_S)
 
 

@@ -2,7 +2,10 @@
 
 use std::{fs, net::TcpStream, process::Command};
 
-use qcf::runtime::get_unix_time_ms;
+use qcf::{
+    cluster::{Program, ServerState},
+    runtime::get_unix_time_ms,
+};
 use qcf_relay::RelayConfig;
 use serde_json::Value;
 
@@ -68,6 +71,25 @@ fn wrong_clock_fails_nothing_and_erases_no_key_or_cursor() {
         assert!(fetched["mailboxes"][0]["start"].as_u64() > sent["position"].as_u64());
         assert_eq!(fetched["messages"][0]["note"], "second");
     }
+}
+
+#[test]
+fn registration_after_a_long_outage_reports_the_extended_period_that_its_keys_open() {
+    let cluster = TestCluster::launch(4);
+    cluster.create_client("source").send("ada@news.example", "before the outage");
+    cluster.kill_servers(&[0, 1, 2, 3]);
+    let variables = WrongClock::new(92 * DAY_S).0.map(|(name, value)| format!("{name}={value}"));
+    let mut arguments = Vec::from_iter(variables.iter().map(String::as_str));
+    arguments.extend([env!("CARGO_BIN_EXE_qcf"), "server", "run"]);
+    for index in 0..4 {
+        cluster.get_server(index).unwrap().spawn(&Program::new("env", &arguments)).unwrap();
+    }
+    (0..4).for_each(|index| cluster.wait_for_server(index, ServerState::Active));
+
+    let reporter = cluster.create_client("reporter");
+    let registered = reporter.register("ada@news.example");
+    assert_eq!(reporter.fetch_notes(), ["before the outage"]);
+    assert_eq!(registered["first_period"], 0);
 }
 
 #[test]

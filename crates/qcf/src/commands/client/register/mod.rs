@@ -122,6 +122,8 @@ fn create_report(registered: &Registered, network: &Network) -> Report {
     let Registered { credential, valid_share_count, rejected_servers, .. } = registered;
     let (first_period, last_period) =
         credential.certificate.get_claim(&credential.address).get_periods(network).into_inner();
+    // After a long outage, the keys also open the periods that the servers keep beyond the schedule.
+    let first_period = credential.keys.keys().copied().fold(first_period, u32::min);
     let keys_end_ms = network.get_schedule().get_period_end_ms(last_period);
     let mut text = format!(
         "Registered {} with {valid_share_count} verified key shares.\nThe keys run out at {}; register again before then.",
