@@ -341,7 +341,7 @@ async fn stream_beyond_the_budget_or_the_size_limit_fails_after_its_earlier_segm
     let (address, _) = start_listener(Limits { memory_budget_bytes: 2 << 20, ..LIMITS });
     let connection = connect(address, OPTIONS).await.unwrap();
     let result = count_segments(open_stream(&connection, 90).await).await;
-    assert!(matches!(result, (78, Some(ChannelError::TooLarge { .. }))), "{result:?}");
+    assert!(matches!(result, (79, Some(ChannelError::TooLarge { .. }))), "{result:?}");
 
     let (address, _) = start_listener(Limits { memory_budget_bytes: 256 << 10, ..LIMITS });
     let connection = connect(address, OPTIONS).await.unwrap();

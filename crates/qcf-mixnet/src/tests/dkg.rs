@@ -255,10 +255,10 @@ fn aggregation_needs_threshold_many_dealers_and_exactly_their_shares() {
     assert_eq!(result, Err(MixnetError::DuplicateServer { server: 0 }));
     let key_set = dkg.aggregate_dealings(&dealings).unwrap().decode().unwrap();
     let shares = open_shares(&dkg, &dealings, 4, &secrets[4]);
-    for (server, shares) in [(4, &shares[..2]), (3, &shares)] {
-        let result = dkg.aggregate_shares(&key_set, server, shares);
-        assert_eq!(result.err(), Some(MixnetError::WrongContext { name: "key share" }));
-    }
+    let result = dkg.aggregate_shares(&key_set, 4, &shares[..2]);
+    assert!(matches!(result, Err(MixnetError::OutOfRange { name: "dealing count", .. })));
+    let result = dkg.aggregate_shares(&key_set, 3, &shares);
+    assert_eq!(result.err(), Some(MixnetError::WrongContext { name: "key share" }));
 
     let mut bytes = borsh::to_vec(&dkg.aggregate_shares(&key_set, 4, &shares).unwrap()).unwrap();
     let verify = |bytes: &[u8]| borsh::from_slice::<KeyShares>(bytes).unwrap().verify(&key_set);

@@ -223,7 +223,7 @@ fn acknowledged_envelope_outlasts_a_killed_entry_and_a_paused_and_killed_exit() 
 
     let status = cluster.run_cluster_command(&["status"]).expect_json(0);
     assert_eq!(list_fields(&status["mixes"], "pid"), json!([null, null]));
-    let status = cluster.run_cluster_command(&["up"]).expect_json(0);
+    let status = cluster.run_cluster_command(&["up", "--mixes", "2"]).expect_json(0);
     assert_eq!(status["mixes"][1]["pid"], mixes[1].get_pid().unwrap().unwrap());
     assert!(sender.collect_receipt(&upload));
     wait_until("the entry has erased its batch", || !batch_file.try_exists().unwrap());
