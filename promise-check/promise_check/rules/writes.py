@@ -11,7 +11,7 @@ from .service import PROCESS_OVERHEAD_S, has_exhausted_short_budget
 TIMEOUTS_S = {"fetch": 12, "sync": 12, "send": 27, "reply": 27}
 # A send that starts without a quorum ends in its first step.
 REFUSAL_TIMEOUT_S = 12
-# docs/sending.md: an accepted send waits this long beyond the time at which its receipt is due.
+# docs/sending.md: after its upload, a send waits this long beyond the time at which its receipt is due.
 RECEIPT_WAIT_S = 120
 # docs/reading.md: the download of a reply mailbox starts up to this long after the call.
 REPLY_START_WINDOW_S = 3
@@ -142,8 +142,8 @@ def check_timeouts(history: History, verdict: Verdict) -> None:
                 and start_s > outage.start_s + MARGIN_S
             ):
                 limit_s = REFUSAL_TIMEOUT_S
-            elif command.output.get("is_accepted"):
-                due_s = (command.output["receipt_due_ms"] or 0) / 1000
+            elif command.output.get("id") and "--no-wait" not in command.arguments:
+                due_s = (command.output.get("receipt_due_ms") or 0) / 1000
                 limit_s = round(max(due_s - start_s, 0) + RECEIPT_WAIT_S)
             deadline_s = start_s + limit_s + PROCESS_OVERHEAD_S
             if command.end_s > outage.start_s and deadline_s < outage.end_s:

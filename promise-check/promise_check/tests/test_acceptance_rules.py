@@ -84,7 +84,7 @@ class AcceptanceTest(EditedRecordTest):
         self.find_refusal()[0].output["is_accepted"] = True
         self.assert_failure("interrupted", "is_kept True")
 
-    def test_accepted_send_waits_longer_in_an_outage(self) -> None:
+    def test_only_an_uploaded_send_waits_longer_in_an_outage(self) -> None:
         send = self.find_command("send", exit_code=4)
         entries = self.record.entries
         entries[:] = [
@@ -94,14 +94,15 @@ class AcceptanceTest(EditedRecordTest):
         ]
         entries += [Fault(send.end_s, "kill", "server", index) for index in range(2)]
         send.end_s += 100
+        self.assert_failure("timeouts", "the limit is 27 s")
+        send.arguments.remove("--no-wait")
         self.assertEqual(
             self.judge_rule("timeouts").verdicts["timeouts"].status, "holds"
         )
-        send.output["is_accepted"] = False
-        self.assert_failure("timeouts", "the limit is 27 s")
-        send.output["is_accepted"] = True
         send.end_s += 50
         self.assert_failure("timeouts", "ran for 150.0 s")
+        send.output["id"] = None
+        self.assert_failure("timeouts", "the limit is 27 s")
 
     def test_batch_that_never_finishes(self) -> None:
         self.record.select(ServerSample)[-1].unfinished_batch_count = 3
