@@ -5,6 +5,7 @@
 
 mod availability;
 mod deliveries;
+mod delivery_times;
 mod durability;
 mod evidence;
 mod growth;

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 
 use super::{
     availability::get_collection_delay_us,
+    delivery_times::check_delivery_times,
     evidence::{Evidence, Line},
     verdict::Findings,
 };
@@ -32,7 +33,11 @@ pub fn check_stalls(evidence: &Evidence, findings: &mut Findings) {
     if evidence.run.trace.ramp.is_some() {
         return;
     }
-    // A send is done at its acceptance. With separate mixes both of its steps are measured, and the
+    let round_trip_ms = evidence.run.added_round_trip_ms.max(MIN_ROUND_TRIP_MS);
+    if evidence.run.has_server_mixing() {
+        check_delivery_times(evidence, round_trip_ms, findings);
+    }
+    // A send is pending until its acceptance. With separate mixes both of its steps are measured, and the
     // wait for its slot's end between them is not.
     let sends = evidence.sends.iter().map(|line| &line.entry).filter(|send| !send.call.is_setup);
     let uploads = sends.clone().filter_map(|send| create_upload_span(evidence, send));
@@ -47,8 +52,7 @@ pub fn check_stalls(evidence: &Evidence, findings: &mut Findings) {
     }
     let registrations = (evidence.registrations.iter().filter(|line| !line.entry.call.is_setup))
         .map(|Line { entry, .. }| create_span(&entry.call, entry.credential.is_some()));
-    let limit_ms = evidence.run.added_round_trip_ms.max(MIN_ROUND_TRIP_MS) * MAX_STALL_ROUND_TRIPS;
-    let limit_us = convert_ms_to_us(limit_ms);
+    let limit_us = convert_ms_to_us(round_trip_ms * MAX_STALL_ROUND_TRIPS);
     let single_client_limit_us = SINGLE_CLIENT_LIMIT_FACTOR * limit_us;
     let meter = StallMeter { commits_us: &evidence.commits_us, limit_us, single_client_limit_us };
     let first_fault_us = (evidence.faults.iter().map(|line| line.entry.applied_us))

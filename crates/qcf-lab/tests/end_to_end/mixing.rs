@@ -1,14 +1,17 @@
 //! Liars and faults at each stage of a batch and of a DKG. No accepted send is lost.
 
-use qcf_lab::{history::Entry, trace::Mode};
+use qcf_lab::{
+    history::{Entry, SendOutcome},
+    trace::Mode,
+};
 use serde_json::{Value, json};
 
 use crate::harness::*;
 
 const SEND_INTERVAL_MS: u64 = 100;
 
-/// Expects that all sends of `times_ms` were accepted and saved, and that each mode was acted on.
-fn replay_sends(
+/// Expects that the promises held for the sends of `times_ms`, and that each mode was acted on.
+fn replay_trace(
     mut header: Value,
     times_ms: std::ops::Range<u64>,
     mut events: Vec<Value>,
@@ -17,16 +20,22 @@ fn replay_sends(
     let sends = Vec::from_iter(
         times_ms.step_by(SEND_INTERVAL_MS as usize).map(|at_ms| create_send(at_ms, at_ms)),
     );
-    let send_count = sends.len();
     events.extend(sends);
     header["users"] = 2_000_000.into();
     lab.write_trace("mixing", header, events);
     let replayed = lab.replay("mixing", "--relay-delay-ms 0");
 
     expect_holds(&replayed, &["P1", "P5", "P10", "Servers", "Votes"]);
-    expect_no_failure(&replayed, &[("accept", send_count), ("send", send_count)]);
     let lies = replayed.report["lies"].as_object().unwrap();
     assert!(lies.values().all(|count| *count != 0), "{lies:?}");
+    replayed
+}
+
+/// Like [`replay_trace`], and also expects that all sends were accepted and saved.
+fn replay_sends(header: Value, times_ms: std::ops::Range<u64>, events: Vec<Value>) -> Replayed {
+    let send_count = times_ms.clone().step_by(SEND_INTERVAL_MS as usize).count();
+    let replayed = replay_trace(header, times_ms, events);
+    expect_no_failure(&replayed, &[("accept", send_count), ("send", send_count)]);
     replayed
 }
 
@@ -81,7 +90,7 @@ fn first_key_is_generated_beside_a_false_complainer_and_a_lying_dealer() {
     replay_sends(json!({"nodes": 7, "holds": holds}), 15_000..18_000, faults.into());
 }
 
-/// The sends are accepted before the first fault, so each later stage meets one.
+/// Sends continue through the faults. The first are accepted before any, so each later stage meets one.
 #[test]
 fn accepted_sends_survive_a_fault_at_each_stage_of_their_batches() {
     let (mut holds, mut faults) = (Vec::new(), Vec::new());
@@ -99,10 +108,24 @@ fn accepted_sends_survive_a_fault_at_each_stage_of_their_batches() {
                 .map(|(action, at_ms)| create_fault(at_ms, action, json!(servers))),
         );
     }
-    let replayed = replay_sends(json!({"nodes": 4, "holds": holds}), 0..2000, faults);
+    let replayed = replay_trace(json!({"nodes": 4, "holds": holds}), 0..20_000, faults);
+    expect_no_failure(&replayed, &[]);
+    let mut accepted_times_ms = Vec::new();
     for entry in &replayed.entries {
-        if let Entry::Send(send) = entry {
+        let Entry::Send(send) = entry else { continue };
+        // The last two faults leave no quorum, so an envelope may miss its slot. P5 limits when.
+        if send.get_upload().is_some_and(|upload| upload.is_acknowledged) {
+            assert_eq!(send.outcome, SendOutcome::Saved, "{:?}", send.call);
             assert!(send.call.end_us > 17_500_000, "a slice was not held: {:?}", send.call);
+            accepted_times_ms.push(send.call.scheduled_us / 1000);
         }
+    }
+    let count_accepted = |times_ms: std::ops::Range<i64>| {
+        accepted_times_ms.iter().filter(|time_ms| times_ms.contains(time_ms)).count()
+    };
+    // One faulty server is no reason to refuse a send.
+    assert_eq!(count_accepted(0..9000), 90);
+    for times_ms in [11_000..17_000, 17_000..20_000] {
+        assert_ne!(count_accepted(times_ms.clone()), 0, "no send of {times_ms:?} was accepted");
     }
 }

@@ -8,6 +8,7 @@ use super::{
 use crate::{
     check::verdict::{Promise, Status},
     history::*,
+    holds::{Hold, Stage},
     trace::Action,
 };
 
@@ -90,6 +91,51 @@ fn acceptances_can_stall_and_so_can_the_receipts_of_separate_mixes() {
     mixes::expect_no_violation(upload_until(500, 5000));
     mixes::expect_violation(Promise::P6, "uploads stalled for 4000", upload_until(4000, 5000));
     mixes::expect_violation(Promise::P6, "sends stalled for 40", upload_until(500, 2000));
+}
+
+/// Adds 10 accepted sends, whose slot ends at once and whose receipts come after `duration_ms`.
+fn add_slow_deliveries(history: &mut History, duration_ms: u64) {
+    add_slow_sends(history, 10, duration_ms);
+    for send in history.sends.iter_mut().rev().take(10) {
+        let (submission, end_us) = (send.submission.as_mut().unwrap(), send.call.start_us);
+        submission.upload = Some(UploadEvidence { slot: 0, end_us, is_acknowledged: true });
+        submission.start_us = end_us;
+    }
+}
+
+/// Returns whether P6 is violated by a delivery that takes `duration_ms` from about 10 s.
+fn is_delivery_late(duration_ms: u64, edit_history: impl FnOnce(&mut History)) -> bool {
+    let mut history = History::create_valid();
+    add_slow_deliveries(&mut history, duration_ms);
+    edit_history(&mut history);
+    let is_expected = |example: &String| example.starts_with("P6:") && example.contains("delivery");
+    history.check().list_examples().iter().any(is_expected)
+}
+
+#[test]
+fn delivery_beyond_the_timeouts_of_its_turns_violates_p6() {
+    // Two hops and the slices have 3 s each, and the one faulty server has 12 s.
+    assert!(!is_delivery_late(21_000, |_| {}));
+    assert!(is_delivery_late(21_500, |_| {}));
+    let double_round_trip = |history: &mut History| history.run.added_round_trip_ms = 200;
+    assert!(!is_delivery_late(42_000, double_round_trip));
+    assert!(is_delivery_late(42_500, double_round_trip));
+}
+
+#[test]
+fn delivery_limit_starts_again_after_a_hold_or_an_outage() {
+    let add_hold = |history: &mut History| {
+        history.run.trace.holds =
+            vec![Hold { stage: Stage::Slice, from_ms: Some(0), until_ms: 30_000 }];
+    };
+    let add_outage = |history: &mut History| {
+        history.add_fault(12_000, Action::Pause, &[2, 3], false);
+        history.add_fault(25_000, Action::Resume, &[2, 3], false);
+    };
+    for edit_history in [add_hold as fn(&mut History), add_outage] {
+        assert!(!is_delivery_late(40_500, edit_history));
+        assert!(is_delivery_late(41_500, edit_history));
+    }
 }
 
 #[test]
