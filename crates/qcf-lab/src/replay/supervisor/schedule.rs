@@ -126,10 +126,13 @@ impl<'a> Schedule<'a> {
                 },
             )?;
         }
-        if targets.contains(&index) && self.perform_action(fault_index, &before).await? {
+        if targets.contains(&index)
+            && let Some(applied_us) = self.perform_action(fault_index, &before).await?
+        {
             let is_leader = matches!(fault.nodes, Some(Target::Role(_)));
             let entry = self.describe_action(fault.action, scheduled_us);
             self.writer.write_entry(&Entry::Fault(FaultEntry {
+                applied_us,
                 mode: fault.mode,
                 is_leader,
                 ..entry
@@ -138,14 +141,24 @@ impl<'a> Schedule<'a> {
         Ok(())
     }
 
-    /// Returns whether the action applied to a server with the faults `before`.
-    async fn perform_action(&mut self, fault_index: usize, before: &ServerFaults) -> Result<bool> {
+    /// Returns when the action took effect, or `None` if it does not apply to a server with the faults `before`.
+    async fn perform_action(
+        &mut self,
+        fault_index: usize,
+        before: &ServerFaults,
+    ) -> Result<Option<i64>> {
         let process = self.supervisor.process.clone();
         let data_directory = self.supervisor.config.data_directory.clone();
         match self.faults[fault_index].1.action {
             Action::Kill if !before.is_stopped => {
                 self.last_kill = Some(fault_index);
-                run_blocking(move || process.kill()).await?;
+                // The server stops at the signal. On a busy host its exit can outlast a short outage.
+                let clock = self.clock;
+                let kill_process = move || {
+                    let signal_us = clock.get_time_us();
+                    process.kill().map(|_| Some(signal_us))
+                };
+                return run_blocking(kill_process).await;
             }
             Action::Restart if before.is_stopped || self.has_crashed => {
                 self.has_crashed = false;
@@ -162,7 +175,7 @@ impl<'a> Schedule<'a> {
                 // already.
                 let Some(snapshot) = snapshot.filter(|path| path.try_exists().unwrap_or(true))
                 else {
-                    return Ok(false);
+                    return Ok(None);
                 };
                 run_blocking(move || {
                     remove_directory(&data_directory)?;
@@ -172,9 +185,9 @@ impl<'a> Schedule<'a> {
             }
             Action::Heal if before.group != 0 => {}
             Action::Isolate | Action::Byzantine => {}
-            _ => return Ok(false),
+            _ => return Ok(None),
         }
-        Ok(true)
+        Ok(Some(self.clock.get_time_us()))
     }
 
     /// One supervisor asks its server, so that all of them agree on one leader.
