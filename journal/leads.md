@@ -178,3 +178,15 @@ All are from reading, or were seen once.
 - A `server init` that fails after it has created the operator key does not warn of the new key. `--add` with every desk removed can be refused with "list fewer desks".
 - A relay at `max_connections` gets the advice to check the connection. A relay ignores its state file after one failed `stat`.
 - At epoch 0 without `network_file`, `server check` says "no share yet". On btrfs on an overloaded host, recovery from a full disk and a power loss took 34 s.
+
+## Notes and accepted sends
+
+A model-run test of the command line, the page and the bindings saw these. None has a test.
+
+- `qcf send --temporary` keeps no draft, so a note that is too long, declined or refused must be typed again. `--draft ID --edit` starts from an empty prompt.
+- After the stated number of characters is cut, a note can still be too long by up to 13 (14 of 36 tries).
+- English that is dense with names and figures takes two records from about 340 characters.
+- A note is dated by the slot of its last record, so its sender's thread can show a long one up to an hour ahead. A restore dates by the slot's end, and the recipient by its start.
+- A restore shows an incomplete note as accepted if its last part has arrived.
+- During an outage, an accepted entry still names a delivery time that has passed.
+- On a terminal, the first line of the note's prompt appears twice once she types.

@@ -59,6 +59,10 @@ fn a_receipt_file_verifies_across_changes_before_and_after_its_acceptance() {
         for members in [None, Some(vec![4, 1, 2, 3]), None] {
             apply_change(cluster, members).await;
         }
+        // A change does not wait for the batch, whose hops start again under the new roster.
+        let is_delivered =
+            |it: &Cluster| it.get_status(1).mixing.is_some_and(|it| it.envelopes == 0);
+        cluster.wait_until("the batch is finished", 60_000, is_delivered).await;
         assert!(matches!(resolve_only_entry(cluster, &sender).await, SendStatus::Saved(_)));
         let network = sender.get_core().get_network();
         let file =
