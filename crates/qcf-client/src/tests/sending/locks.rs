@@ -95,9 +95,9 @@ async fn stopped_send_under_a_lock_does_not_call_a_sent_draft_refused() {
         other_process.get_profile().write(|_| Ok(lock_receiver.iter().count()))
     });
     lock_sender.send(()).unwrap();
-    let mut send = std::pin::pin!(user.send_with_options(&draft, &options, async {}));
-    assert!(futures::poll!(&mut send).is_pending());
-    advance(Duration::from_secs(4)).await;
-    let error = send.await.map(|report| report.outcome).unwrap_err();
+    // The read that finds the draft sent waits for no lock, and so may end within the first poll.
+    let send = user.send_with_options(&draft, &options, async {});
+    let (result, ()) = tokio::join!(biased; send, advance(Duration::from_secs(4)));
+    let error = result.map(|report| report.outcome).unwrap_err();
     assert!(error.to_string().contains("sent already"), "{error}");
 }

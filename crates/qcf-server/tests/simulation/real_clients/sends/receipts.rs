@@ -60,8 +60,7 @@ fn a_receipt_file_verifies_across_changes_before_and_after_its_acceptance() {
             apply_change(cluster, members).await;
         }
         // A change does not wait for the batch, whose hops start again under the new roster.
-        let is_delivered =
-            |it: &Cluster| it.get_status(1).mixing.is_some_and(|it| it.envelopes == 0);
+        let is_delivered = |it: &Cluster| it.get_mixing_state().batches.is_empty();
         cluster.wait_until("the batch is finished", 60_000, is_delivered).await;
         assert!(matches!(resolve_only_entry(cluster, &sender).await, SendStatus::Saved(_)));
         let network = sender.get_core().get_network();
