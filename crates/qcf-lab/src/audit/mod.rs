@@ -99,7 +99,8 @@ async fn run_experiments(
     report_progress: &impl Fn(&str),
 ) -> Result<(Vec<Question>, bool)> {
     let tap = Arc::new(Tap::new(cluster.create_transport(), cluster.network.clone()));
-    // The cluster is saturated, and an operation that times out would end the audit.
+    // The cluster is saturated, and an operation that times out would end the audit. A sender picks a slot
+    // that stays open for 30 round trips, so each 100 ms of `round_trip` adds 3 s to every send.
     let timing = Timing {
         round_trip: Duration::from_millis(200),
         timeout: Duration::from_secs(60),

@@ -88,7 +88,7 @@ impl fmt::Display for Audit {
         }
         writeln!(
             formatter,
-            "Identical request sizes for registered and unregistered addresses: {}",
+            "Identical sizes for registered and unregistered addresses: {}",
             self.has_identical_sizes
         )?;
         let Seizure { scanned_bytes, pattern_count, findings, .. } = &self.seizure;

@@ -20,7 +20,7 @@ use qcf_client::transport::{
 };
 use qcf_protocol::{
     Descriptor, EpochRange, Network, ReadRequest, Request, Response, ServerIndex,
-    mixing::{BatchId, MixingRequest, MixingResponse, StoredEnvelope},
+    mixing::{BatchId, MixingRequest, MixingResponse, StoredEnvelope, TableKind},
 };
 use tokio::time::Instant;
 
@@ -269,9 +269,12 @@ impl View {
         features
     }
 
-    /// Returns each distinct size of a request. That of a response follows the length of a shared log.
-    pub fn list_request_sizes(&self) -> BTreeSet<usize> {
-        self.calls.iter().map(|call| call.request_size).collect()
+    /// Returns each distinct request size, alone and paired with its response size. A read of the log of
+    /// manifests has no pair: its response has an entry for each row of a batch, whoever sent it.
+    pub fn list_sizes(&self) -> BTreeSet<(usize, Option<usize>)> {
+        let pairs = (self.calls.iter().filter(|call| !call.is_manifest_read()))
+            .map(|call| (call.request_size, call.response.map(|(_, size)| size)));
+        self.calls.iter().map(|call| (call.request_size, None)).chain(pairs).collect()
     }
 
     /// Returns the batch of the first accepted envelope, and its position in the log of its slot.
@@ -290,6 +293,11 @@ impl View {
 }
 
 impl Call {
+    fn is_manifest_read(&self) -> bool {
+        matches!(&self.request, Request::Read(ReadRequest::Range(range))
+            if matches!(TableKind::from_table(range.log.period), TableKind::Manifests { .. }))
+    }
+
     fn get_kind(&self) -> usize {
         match self.request {
             Request::Head(_) => 0,

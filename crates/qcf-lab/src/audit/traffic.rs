@@ -49,7 +49,7 @@ enum Kind {
 struct Trial {
     kind: Kind,
     send: Vec<f32>,
-    sizes: BTreeSet<usize>,
+    sizes: BTreeSet<(usize, Option<usize>)>,
     record: (LogId, Record),
     /// For a probe, the features of the reporter's next two fetches.
     fetches: Vec<f32>,
@@ -69,7 +69,7 @@ impl Experiment<'_> {
         .await
     }
 
-    /// Returns the results, and whether sends to both addresses had requests of identical sizes.
+    /// Returns the results, and whether sends to both addresses had identical sizes.
     pub fn observe_traffic(&self, phones: &[Phone]) -> Result<(Results, bool)> {
         let kinds = [Kind::ToRegistered, Kind::ToUnregistered, Kind::Reply];
         let queue = TrialQueue::new(&kinds, self.pair_count);
@@ -159,7 +159,7 @@ impl Experiment<'_> {
             trials.push(Trial {
                 kind,
                 send: view.extract_features(),
-                sizes: view.list_request_sizes(),
+                sizes: view.list_sizes(),
                 record,
                 fetches,
             });

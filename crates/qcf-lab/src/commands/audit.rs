@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The pairs of fetches after crafted records, each a process of its own [default: PAIRS / 10]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
     crafted_pairs: Option<u32>,
-    /// The pairs of watched sends, for each observer of a source's link [default: PAIRS]
+    /// The pairs of watched sends, for each observer of a source's link [default: 2 PAIRS]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(40..=100_000))]
     observer_pairs: Option<u32>,
     /// The records that are crafted for one address
@@ -41,7 +41,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
         registration_pair_count: get_costly_pair_count(arguments.registration_pairs),
         crafted_pair_count: get_costly_pair_count(arguments.crafted_pairs),
         crafted_record_count: arguments.crafted_records as usize,
-        observer_pair_count: arguments.observer_pairs.unwrap_or(arguments.pairs) as usize,
+        // The goal is only 0.01 above the exact advantage, and 20,000 pairs give a margin of 0.01.
+        observer_pair_count: arguments.observer_pairs.unwrap_or(2 * arguments.pairs) as usize,
         base_port: arguments.base_port,
     })?;
     if let Some(path) = &arguments.plot {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use qcf_client::{Note, Outcome};
 use qcf_mixnet::SLICE_ROW_COUNT;
@@ -23,6 +24,11 @@ use crate::{
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 /// This many sends of one source in a row that are no trial end the audit.
 const MAX_FAILURE_COUNT: usize = 20;
+/// The observer's records for each trial. They span her slot and the next, since her plan may come later.
+const FLOOD_RECORD_COUNT: u32 = 6;
+const FLOOD_INTERVAL: Duration = Duration::from_millis(333);
+/// Her link is delayed and cut, so her envelope can miss the flooded slots.
+const MAX_TRIALS_PER_FLOODED_TRIAL: usize = 10;
 
 /// A send that was saved. The observer would know of any other, and loses nothing by it.
 struct Trial {
@@ -52,11 +58,17 @@ impl Setup<'_> {
                 .read_batches(fresh.get_mailbox_heads().checkpoint.get_header().height)
                 .await
         })?;
-        let mut samples = Samples::default();
+        let (mut samples, trial_count, mut flooded_count) = (Samples::default(), trials.len(), 0);
         for trial in trials {
-            let features = [self.describe_batch(&batches, &trial)?, trial.link_features].concat();
+            let (batch_features, own_count) = self.describe_batch(&batches, &trial)?;
+            flooded_count += usize::from(own_count > 1);
+            let features = [batch_features, trial.link_features].concat();
             samples[usize::from(trial.is_to_suspect)].push(features);
         }
+        ensure!(
+            flooded_count * MAX_TRIALS_PER_FLOODED_TRIAL >= trial_count,
+            "only {flooded_count} of {trial_count} watched sends shared a batch with several records of the flood"
+        );
         Ok(Advantage::measure(&samples))
     }
 
@@ -94,11 +106,11 @@ impl Setup<'_> {
         };
         let idle_time = MAX_IDLE_TIME.mul_f64(rand::random());
         let mailbox = self.cluster.get_mailbox(&source.suspect);
-        let flood = async {
-            tokio::time::sleep(idle_time).await;
-            // A trial without his record is a trial all the same.
+        let flood = join_all((0..FLOOD_RECORD_COUNT).map(|index| async move {
+            tokio::time::sleep(idle_time + FLOOD_INTERVAL * index).await;
+            // One record may fail. `measure_advantage` counts those in the manifests.
             self.flood.submit_record(mailbox).await.ok()
-        };
+        }));
         let (view, _) =
             tokio::join!(self.tap.record_operation(idle_time, Duration::ZERO, send), flood);
         let view = view?;
@@ -113,11 +125,12 @@ impl Setup<'_> {
 
     /// Counts the records of the trial's batch in the suspect's mailbox that are not the observer's, and
     /// compares their indexes in the output with those of his own, and with that of her envelope in the input.
+    /// Also returns the number of his own.
     fn describe_batch(
         &self,
         batches: &BTreeMap<BatchId, BatchEntry>,
         trial: &Trial,
-    ) -> Result<Vec<f32>> {
+    ) -> Result<(Vec<f32>, usize)> {
         let get_log = |id: &BatchId| {
             self.cluster.network.get_mixing_slot(id.slot).map(|it| it.get_envelope_log())
         };
@@ -139,11 +152,12 @@ impl Setup<'_> {
         let before_count =
             others.iter().filter(|index| own.first().is_some_and(|own| *index < own)).count();
         let has_her_index = others.iter().any(|index| measure_distance(index) == 0.0);
-        Ok([
+        let features = [
             &summarize(others.iter().map(measure_distance))[..],
             &summarize(others.iter().map(|&index| index as f32 / entries.len() as f32)),
             &[f32::from(has_her_index), own.len() as f32, before_count as f32],
         ]
-        .concat())
+        .concat();
+        Ok((features, own.len()))
     }
 }
