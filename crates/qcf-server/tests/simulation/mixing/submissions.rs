@@ -105,6 +105,11 @@ fn a_record_in_a_second_envelope_is_not_appended_again() {
 }
 
 async fn submit(cluster: &mut Cluster, submission: EnvelopeSubmission) -> Result<(), Rejection> {
+    // The terms may be of a block that this server has yet to commit.
+    let height = (0..4).map(|server| cluster.get_status(server).height).max().unwrap();
+    cluster
+        .wait_until("server 1 has caught up", 1000, |it| it.get_status(1).height >= height)
+        .await;
     let replica = cluster.get_replica(1).unwrap().clone();
     let acceptance =
         cluster.run_request(replica.submit_envelopes(submission.clone())).await.unwrap()?;
