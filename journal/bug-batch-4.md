@@ -1,7 +1,7 @@
 # A listing can show a message of a commit that is then rolled back (open)
 
 **Symptom.** In the promise check's `links`, on a host with 155 runnable tasks on 32 cores, `qcf inbox` listed a request, and 0.8 s later did not. The next sync downloaded and listed it again, so
-nothing was lost. A fetch in between started from the advanced cursor, and ended `stale`. The rules `delivery` and `prefix` reported it, once in a dozen runs of different scenarios. It does not depend on mixing.
+nothing was lost. A fetch in between started from the advanced cursor, and ended `stale`. The rules `delivery` and `prefix` reported it, once in about 25 runs of different scenarios. It does not depend on mixing.
 
 **Cause,** from the record and the code; it is not reproduced. A fetch was killed after it had written its pages and before it had deleted its journal, while a `qcf reply` had the same profile open. A read
 that finds the lock held uses the file as it is, and ignores the journal. So while one process rolled the commit back, the others read it.

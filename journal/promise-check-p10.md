@@ -6,7 +6,8 @@ and it took a period's deletion from the schedule alone.
 **Excuses.** All of those are gone. A checkpoint now decides every outcome, so an unknown one is a violation unless its period is deleted. One limit is longer: after its upload, a
 send waits 2 minutes for its outcome in an outage, as documented, where it was 27 s. Any other send, and one with `--no-wait`, keeps 27 s.
 
-**A sender who is gone.** A fifth of the sends come from a new profile, which is deleted when `--no-wait` reports Accepted. No receipt exists for them, so the rule compares
+**A sender who is gone.** One more send for every five comes from a new profile, which is deleted when `--no-wait` reports Accepted. At first these replaced a fifth of the sends, which left
+the rule `sizes` too few pairs. No receipt exists for them, so the rule compares
 the id in that output with every honest disk, and the note with the recipient's last inbox.
 
 **Retention.** The checker cannot see block times, so it has two bounds. The earliest deletion adds only outages that were certainly long enough. The latest adds every

@@ -21,8 +21,9 @@ MAX_KILL_DELAY_S = 1.0
 # A send also waits for its slot and its receipt.
 MAX_SEND_KILL_DELAY_S = 6.0
 NO_WAIT_PROBABILITY = 0.1
-DEPARTURE_PROBABILITY = 0.2
-LONG_NOTE_PROBABILITY = 0.1
+# These come on top of the sends, since the rule `sizes` needs those with one record and a receipt.
+VISITORS_PER_SEND = 0.2
+LONG_NOTES_PER_SEND = 0.05
 # For notes of two to four records.
 FILLER_LENGTHS = (350, 600, 850)
 UNREGISTERED_ADDRESS = f"unregistered@{ADDRESS_DOMAIN}"
@@ -63,6 +64,16 @@ class Workload:
     def start(self, sends_per_s: float) -> None:
         self._open_conversations()
         self.tasks.repeat_open_loop(self._send_request, 1 / sends_per_s)
+        self.tasks.repeat_open_loop(
+            lambda: self.send_and_depart(
+                self._random.choice((0, 0, 0, *FILLER_LENGTHS))
+            ),
+            1 / (VISITORS_PER_SEND * sends_per_s),
+        )
+        self.tasks.repeat_open_loop(
+            lambda: self._send_request(self._random.choice(FILLER_LENGTHS)),
+            1 / (LONG_NOTES_PER_SEND * sends_per_s),
+        )
         self.tasks.repeat_open_loop(self._register_newcomer, 1.5)
         self.tasks.repeat(self._send_reply, 1)
         self.tasks.repeat(self._watch, 0.5)
@@ -109,12 +120,7 @@ class Workload:
         max_delays_s = (MAX_KILL_DELAY_S, MAX_SEND_KILL_DELAY_S)
         return self._draw_kill_delay(self._random.choice(max_delays_s))
 
-    def _send_request(self) -> None:
-        is_long = self._random.random() < LONG_NOTE_PROBABILITY
-        filler_length = self._random.choice(FILLER_LENGTHS) if is_long else 0
-        if self._random.random() < DEPARTURE_PROBABILITY:
-            self.send_and_depart(filler_length)
-            return
+    def _send_request(self, filler_length: int = 0) -> None:
         addresses = [client.address for client in self.registered_readers]
         address = self._random.choice([*addresses, UNREGISTERED_ADDRESS])
         self._random.choice(self._senders).send(
