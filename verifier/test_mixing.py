@@ -8,9 +8,10 @@ import tempfile
 import unittest
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from .encoding import VerificationError, encode_integer
-from .mixing import group, shuffle
+from .mixing import audit, group, shuffle
 from .mixing.__main__ import main
 from .mixing.audit import audit_secrets, get_byte_strings
 from .mixing.decryption import decode_uniform_point
@@ -115,11 +116,18 @@ class MixingTest(unittest.TestCase):
             self.assert_refused({name: alter_value(value)})
 
     def test_each_shuffle_equation_is_checked(self) -> None:
-        # The responses are outside the transcript, so earlier equations still hold.
-        start = 4 + 32 * (3 * len(BATCH["records"]) + 15)
-        for index in range(5):
+        # No challenge depends on the responses for the two openings.
+        start = 4 + 32 * 18 + 20 * len(BATCH["records"])
+        for index in range(2):
             proofs = alter_value(BATCH["hop_proofs"], start + 32 * index)
             self.assert_refused({"hop_proofs": proofs}, f"equation {index + 1} ")
+        # Equation 3 is the first that reads the weights, and 4 the first that reads rows.
+        weights = [1] * len(BATCH["records"])
+        with mock.patch.object(shuffle, "derive_weights", return_value=weights):
+            self.assert_refused({}, "equation 3 ")
+        rows = [[group.GENERATOR] * group.COLUMN_COUNT] * BATCH["cover_count"]
+        with mock.patch.object(audit, "derive_cover_rows", return_value=rows):
+            self.assert_refused({}, "equation 4 ")
 
     def test_missing_and_repeated_messages_are_refused(self) -> None:
         hop_names = [name for name in BATCH if name.startswith("hop_")]

@@ -1,6 +1,4 @@
-"""The rows of a batch, and the Terelius-Wikström proof of each hop."""
-
-from functools import reduce
+"""The rows of a batch, and Groth's proof of each hop."""
 
 from ..encoding import Reader, encode_integer, encode_list, hash_labeled, require
 from .group import (
@@ -9,15 +7,12 @@ from .group import (
     ORDER,
     Point,
     Row,
-    add_points,
     combine_points,
     derive_point,
     derive_scalar,
     derive_weights,
-    multiply_point,
     read_points,
     read_scalars,
-    subtract_points,
 )
 
 MAX_ROW_COUNT = 524_288
@@ -58,51 +53,62 @@ def verify_shuffle(
 ) -> None:
     count = len(input_rows)
     require(len(output_rows) == count, f"{len(output_rows)} rows, expected {count}")
-    size = 160 * count + 608
+    size = 84 * count + 608
     require(len(proof) == size, f"a proof has {len(proof)} bytes, expected {size}")
     reader = Reader(proof)
-    commitments = read_points(reader, count)
     seed = hash_labeled(
-        "qcf-v1-mixing-shuffle-weights",
+        "qcf-v1-mixing-shuffle-statement",
         hop_context,
         *key,
         encode_integer(count, 4),
         input_digest,
         compute_output_digest(output_rows),
-        *commitments,
     )
-    chain, chain_announcements = read_points(reader, count), read_points(reader, count)
-    t1, t2, t3, *t4 = read_points(reader, 3 + COLUMN_COUNT)
-    label = "qcf-v1-mixing-shuffle-challenge"
-    transcript = reader.get_bytes_since(32 * count)
-    challenge = derive_scalar(hash_labeled(label, seed, transcript))
-    s1, s2, s3, s4 = read_scalars(reader, 4)
-    chain_responses = read_scalars(reader, count)
-    row_responses = read_scalars(reader, count)
-    weights = derive_weights(seed, count)
+    field_start = 0
+
+    def derive_next_seed() -> bytes:
+        nonlocal seed, field_start
+        field, field_start = reader.get_bytes_since(field_start), reader.offset
+        seed = hash_labeled("qcf-v1-mixing-shuffle-field", seed, field)
+        return seed
+
+    indexes, masks, *announcements = read_points(reader, 2 + COLUMN_COUNT)
+    weights = derive_weights(derive_next_seed(), count)
+    [randomizer_response] = read_scalars(reader, 1)
+    masked_weights = [reader.read_integer(20) for _ in range(count)]
+    multiplier, offset = derive_scalar(derive_next_seed()), derive_scalar(seed, 1)
+    nonces, constant_terms, linear_terms = read_points(reader, 3)
+    challenge = derive_scalar(derive_next_seed())
+    factor_opening, step_opening = read_scalars(reader, 2)
+    factor_responses = read_scalars(reader, count)
+    step_responses = read_scalars(reader, count - 1)
     generator_seed = hash_labeled("qcf-v1-mixing-generators")
     generators = [derive_point(generator_seed, index) for index in range(count)]
-    chain_base = derive_point(hash_labeled("qcf-v1-mixing-chain-base"), 0)
 
-    def check_equation(
-        number: int, left: Point, announcement: Point, statement: Point
-    ) -> None:
-        right = add_points([announcement, multiply_point(challenge, statement)])
-        require(left == right, f"equation {number} of a shuffle proof does not hold")
+    def commit_to_vector(values: list[int], opening: int) -> Point:
+        bases = [GENERATOR, *generators[: len(values)]]
+        return combine_points([opening, *values], bases)
 
-    difference = subtract_points(add_points(commitments), add_points(generators))
-    check_equation(1, multiply_point(s1), t1, difference)
-    product = reduce(lambda left, right: left * right % ORDER, weights)
-    chain_end = multiply_point(product, chain_base)
-    check_equation(2, multiply_point(s2), t2, subtract_points(chain[-1], chain_end))
-    left = combine_points([s3, *row_responses], [GENERATOR, *generators])
-    check_equation(3, left, t3, combine_points(weights, commitments))
+    def check_equation(number: int, is_true: bool) -> None:
+        require(is_true, f"equation {number} of a shuffle proof does not hold")
+
+    shifted = commit_to_vector([weight - offset for weight in masked_weights], 0)
+    factors = combine_points([multiplier, -1, 1], [indexes, masks, shifted])
+    right = combine_points([1, challenge], [nonces, factors])
+    check_equation(1, commit_to_vector(factor_responses, factor_opening) == right)
+    right = combine_points([1, challenge], [constant_terms, linear_terms])
+    check_equation(2, commit_to_vector(step_responses, step_opening) == right)
+    check_equation(3, challenge != 0)
+    responded, inverse = factor_responses[0], pow(challenge, -1, ORDER)
+    for factor, step in zip(factor_responses[1:], step_responses, strict=True):
+        responded = (responded * factor + step) * inverse % ORDER
+    expected = challenge
+    for index, weight in enumerate(weights):
+        expected = expected * (multiplier * index + weight - offset) % ORDER
+    check_equation(3, responded == expected)
     for column, base in enumerate([GENERATOR, *key]):
         outputs = [row[column] for row in output_rows]
         inputs = [row[column] for row in input_rows]
-        left = combine_points([-s4, *row_responses], [base, *outputs])
-        check_equation(4, left, t4[column], combine_points(weights, inputs))
-    for index, previous in enumerate([chain_base, *chain[:-1]]):
-        responses = [chain_responses[index], row_responses[index]]
-        left = combine_points(responses, [GENERATOR, previous])
-        check_equation(5, left, chain_announcements[index], chain[index])
+        left = combine_points([-randomizer_response, *masked_weights], [base, *outputs])
+        right = combine_points([1, *weights], [announcements[column], *inputs])
+        check_equation(4, left == right)

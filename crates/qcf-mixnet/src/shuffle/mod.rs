@@ -1,5 +1,5 @@
-//! A hop: a re-encrypting shuffle with a Terelius-Wikström proof. This file holds what the prover
-//! and the verifier share: the proof's layout, the transcript and the generators.
+//! A hop: a re-encrypting shuffle with Groth's proof. This file holds what the prover and the
+//! verifier share: the proof's layout, the transcript and the generators.
 
 mod prover;
 #[cfg(test)]
@@ -9,7 +9,6 @@ mod verifier;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::ristretto::RistrettoBasepointTable;
 pub use prover::ShuffleSecret;
 use qcf_crypto::{Digest, hash::hash_labeled};
 use rayon::prelude::*;
@@ -18,17 +17,18 @@ use crate::{
     BatchContext, COLUMN_COUNT, DecodedKey, DecodedRows, MAX_ROW_COUNT, RowList,
     codec::{implement_borsh_as_bytes, implement_opaque_debug},
     error::{MixnetError, Result, require},
-    group::{Element, Point, Scalar, derive_point, derive_scalar},
+    group::{Element, Point, Scalar, derive_point, derive_scalar, multiply_secret},
     rows::{hash_with_bytes, require_row_count},
 };
 
-/// t1, t2, t3, and a t4 for each column.
-const ANNOUNCEMENT_COUNT: usize = 3 + COLUMN_COUNT;
-/// s1 to s4.
-const RESPONSE_COUNT: usize = 4;
-const FIXED_SIZE: usize = 32 * (ANNOUNCEMENT_COUNT + RESPONSE_COUNT);
-/// Three points and two scalars.
-const SIZE_PER_ROW: usize = 32 * 5;
+/// The commitments to the permutation and to the masks of the weights, and a point for each column.
+const ANNOUNCEMENT_COUNT: usize = 2 + COLUMN_COUNT;
+const PRODUCT_COMMITMENT_COUNT: usize = 3;
+/// A masked weight is below 2^159. Each byte less saves the verifier an addition for each output point.
+const MASKED_WEIGHT_SIZE: usize = 20;
+/// The points and three scalars, less one because the last row has no step response.
+const FIXED_SIZE: usize = 32 * (ANNOUNCEMENT_COUNT + PRODUCT_COMMITMENT_COUNT + 3 - 1);
+const SIZE_PER_ROW: usize = MASKED_WEIGHT_SIZE + 2 * 32;
 const GENERATOR_CHUNK_LENGTH: usize = 256;
 
 /// What a [`ShuffleProof`] is valid for, beside its key, input and output.
@@ -53,18 +53,26 @@ pub struct Shuffle {
 #[derive(Clone, PartialEq, Eq)]
 pub struct ShuffleProof(Arc<Vec<u8>>);
 
-/// The fields of a [`ShuffleProof`], in their order.
+/// The fields of a [`ShuffleProof`], in their order. Each follows one challenge of the transcript.
 struct ProofFields<'a> {
-    commitments: &'a [Element],
-    chain: &'a [Element],
-    chain_announcements: &'a [Element],
-    announcements: &'a [Element],
-    responses: &'a [Element],
-    chain_responses: &'a [Element],
-    row_responses: &'a [Element],
+    announcements: &'a [u8],
+    /// The response for the randomizers, and then the masked weights.
+    weight_responses: &'a [u8],
+    product_commitments: &'a [u8],
+    /// The responses for two openings, for each row's factor, and for each step of the product.
+    product_responses: &'a [u8],
 }
 
-/// The generators of the permutation commitment, which a process derives once.
+/// The hash of the statement and of the proof's fields so far.
+struct Transcript(Digest);
+
+/// The challenges that turn each row's index and weight into a factor of the product argument.
+struct FactorChallenges {
+    index_multiplier: Scalar,
+    offset: Scalar,
+}
+
+/// The generators of the vector commitments, which a process derives once.
 struct Generators(Vec<&'static [Point]>);
 
 implement_borsh_as_bytes!(ShuffleProof, ShuffleProof::get_size(MAX_ROW_COUNT));
@@ -99,39 +107,47 @@ impl ShuffleProof {
     }
 
     fn split_fields(&self) -> ProofFields<'_> {
-        let (row_count, mut elements) = (self.get_row_count(), self.0.as_chunks().0);
-        let mut take = |count| elements.split_off(..count).expect("from_bytes checked the length");
+        let (row_count, mut bytes) = (self.get_row_count(), self.as_bytes());
+        let mut take = |size| bytes.split_off(..size).expect("from_bytes checked the length");
         ProofFields {
-            commitments: take(row_count),
-            chain: take(row_count),
-            chain_announcements: take(row_count),
-            announcements: take(ANNOUNCEMENT_COUNT),
-            responses: take(RESPONSE_COUNT),
-            chain_responses: take(row_count),
-            row_responses: take(row_count),
+            announcements: take(32 * ANNOUNCEMENT_COUNT),
+            weight_responses: take(32 + MASKED_WEIGHT_SIZE * row_count),
+            product_commitments: take(32 * PRODUCT_COMMITMENT_COUNT),
+            product_responses: take(32 * (2 * row_count + 1)),
         }
     }
 }
 
-impl HopContext {
-    /// Returns the seed of the row weights, which covers the statement and the commitments.
-    fn derive_seed(
-        &self,
-        key: &DecodedKey,
-        input: &DecodedRows,
-        output: &RowList,
-        commitments: &[Element],
-    ) -> Digest {
+impl Transcript {
+    fn new(context: &HopContext, key: &DecodedKey, input: &DecodedRows, output: &Digest) -> Self {
         let row_count = input.get_row_count() as u32;
-        let header = (self, key.get_bytes(), row_count, input.digest, output.get_digest());
-        hash_with_bytes("qcf-v1-mixing-shuffle-weights", &header, commitments.as_flattened())
+        let statement = (context, key.get_bytes(), row_count, input.digest, output);
+        Self(hash_labeled("qcf-v1-mixing-shuffle-statement", &statement))
+    }
+
+    /// Returns the seed of the challenges that follow `field`.
+    fn add_field(&mut self, field: &[u8]) -> &Digest {
+        self.0 = hash_with_bytes("qcf-v1-mixing-shuffle-field", &self.0, field);
+        &self.0
     }
 }
 
-/// `points` are the chain, its announcements and the other announcements.
-fn derive_challenge(seed: &Digest, points: [&[Element]; 3]) -> Scalar {
-    let bytes = points.concat().into_flattened();
-    derive_scalar(&hash_with_bytes("qcf-v1-mixing-shuffle-challenge", seed, &bytes), 0)
+impl FactorChallenges {
+    fn derive(seed: &Digest) -> Self {
+        Self { index_multiplier: derive_scalar(seed, 0), offset: derive_scalar(seed, 1) }
+    }
+
+    /// Takes constant time, since a permuted `input_index` is secret.
+    fn compute_factor(&self, input_index: usize, weight: &Scalar) -> Scalar {
+        self.index_multiplier * Scalar::from(input_index as u64) + weight - self.offset
+    }
+}
+
+/// Returns the scalar with the little-endian `bytes`.
+fn widen_scalar(bytes: &[u8; MASKED_WEIGHT_SIZE]) -> Scalar {
+    let mut element: Element = [0; 32];
+    element[..MASKED_WEIGHT_SIZE].copy_from_slice(bytes);
+    Scalar::from_bytes_mod_order(element)
 }
 
 impl Generators {
@@ -156,17 +172,9 @@ impl Generators {
     fn get_point(&self, row: usize) -> &'static Point {
         &self.0[row / GENERATOR_CHUNK_LENGTH][row % GENERATOR_CHUNK_LENGTH]
     }
-}
 
-/// Returns the point H from which the commitment chain starts.
-fn derive_chain_base() -> Point {
-    derive_point(&hash_labeled("qcf-v1-mixing-chain-base", &()), 0)
-}
-
-/// Returns the table of [`derive_chain_base`].
-fn get_chain_table() -> &'static RistrettoBasepointTable {
-    // The hash runs in every call, so that the metered cost does not depend on the cache.
-    static TABLE: OnceLock<RistrettoBasepointTable> = OnceLock::new();
-    let base = derive_chain_base();
-    TABLE.get_or_init(|| RistrettoBasepointTable::create(&base))
+    /// Returns the Pedersen commitment to `values`, in constant time.
+    fn commit_to_vector(&self, values: &[Scalar], opening: &Scalar) -> Point {
+        Point::mul_base(opening) + multiply_secret(values, |row| self.get_point(row))
+    }
 }

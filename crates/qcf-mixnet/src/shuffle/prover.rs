@@ -1,20 +1,20 @@
 //! The author's side of a hop. Every multiplication by a secret takes constant time.
 
-use rand::{CryptoRng, seq::SliceRandom};
+use rand::{CryptoRng, RngExt, seq::SliceRandom};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::{
-    Generators, HopContext, RESPONSE_COUNT, Shuffle, ShuffleProof, derive_challenge,
-    get_chain_table,
+    FactorChallenges, Generators, HopContext, MASKED_WEIGHT_SIZE, Shuffle, ShuffleProof,
+    Transcript, widen_scalar,
 };
 use crate::{
     COLUMN_COUNT, DecodedKey, DecodedRows, RowList,
     codec::implement_opaque_debug,
     error::{Result, require_count},
     group::{
-        Element, Point, Scalar, derive_weights, draw_scalars, encode_doubles, encode_points,
-        multiply_secret, sum_products,
+        Point, Scalar, derive_scalar, derive_weights, draw_scalars, encode_points, multiply_secret,
+        sum_products,
     },
     rows::require_row_count,
 };
@@ -36,25 +36,12 @@ pub struct ShuffleSecret {
     randomizers: Zeroizing<Vec<Scalar>>,
     /// For each output row, the encryption of the identity with its randomizer.
     pub(super) masks: Zeroizing<Vec<Point>>,
-    /// By input index, as are the commitments.
-    openings: Zeroizing<Vec<Scalar>>,
-    commitments: Vec<Element>,
-}
-
-/// The commitment chain, whose last link commits to the product of the permuted weights.
-struct Chain {
-    links: Vec<Element>,
-    announcements: Vec<Element>,
-    openings: Zeroizing<Vec<Scalar>>,
-    nonces: Zeroizing<Vec<Scalar>>,
-    /// The multiple of G in the last link.
-    total_opening: Zeroizing<Scalar>,
 }
 
 implement_opaque_debug!(ShuffleSecret);
 
 impl ShuffleSecret {
-    /// Does about two fifths of a hop's work.
+    /// Does about half of a hop's work.
     pub fn generate(key: &DecodedKey, row_count: usize, rng: &mut impl CryptoRng) -> Result<Self> {
         require_row_count(row_count)?;
         let mut permutation = Zeroizing::new((0..row_count).collect::<Vec<_>>());
@@ -79,19 +66,12 @@ impl ShuffleSecret {
         rng: &mut impl CryptoRng,
     ) -> Self {
         let row_count = permutation.len();
-        let (randomizers, openings) = (draw_scalars(row_count, rng), draw_scalars(row_count, rng));
-        let tables = key.get_tables();
+        let (randomizers, tables) = (draw_scalars(row_count, rng), key.get_tables());
         let masks = (0..row_count * COLUMN_COUNT)
             .into_par_iter()
             .map(|index| &tables[index % COLUMN_COUNT] * &randomizers[index / COLUMN_COUNT]);
         let masks = Zeroizing::new(masks.collect::<Vec<_>>());
-        let generators = Generators::load(row_count);
-        let mut commitments: Vec<Point> = openings.par_iter().map(Point::mul_base).collect();
-        for (output_index, input_index) in permutation.iter().enumerate() {
-            commitments[*input_index] += generators.get_point(output_index);
-        }
-        let commitments = encode_points(&commitments);
-        Self { key: key.clone(), permutation, randomizers, masks, openings, commitments }
+        Self { key: key.clone(), permutation, randomizers, masks }
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -113,84 +93,118 @@ impl ShuffleSecret {
         });
         let output = RowList::encode(&points)?;
         let decoded_output = DecodedRows { digest: output.get_digest(), points };
-        let proof = self.prove(context, input, &output, &decoded_output, rng)?;
+        // An attempt fails with a probability of row_count / 2^31, whatever the permutation is.
+        let proof = loop {
+            let masks = draw_weight_masks(self.get_row_count(), rng);
+            if let Some(bytes) = self.try_prove(context, input, &decoded_output, &masks, rng) {
+                break ShuffleProof::from_bytes(bytes)?;
+            }
+        };
         Ok(Shuffle { output, proof, decoded_output })
     }
 
-    fn prove(
-        self,
+    /// Returns `None` if a masked weight is outside the range in which it reveals nothing.
+    pub(super) fn try_prove(
+        &self,
         context: &HopContext,
         input: &DecodedRows,
-        output: &RowList,
-        decoded_output: &DecodedRows,
+        output: &DecodedRows,
+        weight_masks: &[Scalar],
         rng: &mut impl CryptoRng,
-    ) -> Result<ShuffleProof> {
+    ) -> Option<Vec<u8>> {
         let row_count = self.get_row_count();
-        let seed = context.derive_seed(&self.key, input, output, &self.commitments);
-        let weights = derive_weights(&seed, row_count);
-        let permuted_weights: Zeroizing<Vec<Scalar>> =
-            Zeroizing::new(self.permutation.iter().map(|index| weights[*index]).collect());
-        let (nonces, row_nonces) =
-            (draw_scalars(RESPONSE_COUNT, rng), draw_scalars(row_count, rng));
-        let chain = Chain::create(&permuted_weights, &row_nonces, rng);
-
-        let generators = Generators::load(row_count);
+        let (generators, secrets) = (Generators::load(row_count), draw_scalars(3, rng));
+        let [index_opening, mask_opening, randomizer_nonce] = [0, 1, 2].map(|it| &secrets[it]);
+        let indexes = collect_secrets(row_count, |row| Scalar::from(self.permutation[row] as u64));
         let mut announcements = vec![
-            Point::mul_base(&nonces[0]),
-            Point::mul_base(&nonces[1]),
-            Point::mul_base(&nonces[2])
-                + multiply_secret(&row_nonces, |row| generators.get_point(row)),
+            generators.commit_to_vector(&indexes, index_opening),
+            generators.commit_to_vector(weight_masks, mask_opening),
         ];
-        announcements.extend(self.key.get_tables().iter().enumerate().map(|(column, table)| {
-            multiply_secret(&row_nonces, decoded_output.select_column(column)) - table * &nonces[3]
+        let columns = self.key.get_tables().par_iter().enumerate();
+        announcements.par_extend(columns.map(|(column, table)| {
+            multiply_secret(weight_masks, output.select_column(column)) - table * randomizer_nonce
         }));
-        let announcements = encode_points(&announcements);
+        let mut proof = encode_points(&announcements).into_flattened();
+        let mut transcript = Transcript::new(context, &self.key, input, &output.digest);
 
-        let challenge =
-            derive_challenge(&seed, [&chain.links, &chain.announcements, &announcements]);
-        let witnesses = Zeroizing::new([
-            self.openings.iter().sum(),
-            *chain.total_opening,
-            sum_products(&self.openings, &weights),
-            sum_products(&self.randomizers, &permuted_weights),
-        ]);
-        let mut elements =
-            [&self.commitments[..], &chain.links, &chain.announcements, &announcements].concat();
-        for (nonces, witnesses) in [
-            (&nonces, &witnesses[..]),
-            (&chain.nonces, &chain.openings),
-            (&row_nonces, &permuted_weights),
-        ] {
-            let pairs = nonces.iter().zip(witnesses);
-            elements.extend(pairs.map(|(nonce, witness)| (nonce + challenge * witness).to_bytes()));
+        let weights = derive_weights(transcript.add_field(&proof), row_count);
+        let weights = collect_secrets(row_count, |row| weights[self.permutation[row]]);
+        let masked_weights = collect_secrets(row_count, |row| weights[row] + weight_masks[row]);
+        if !masked_weights.iter().fold(true, |all, weight| all & is_masked(weight)) {
+            return None;
         }
-        ShuffleProof::from_bytes(elements.into_flattened())
+        let start = proof.len();
+        proof.extend((randomizer_nonce + sum_products(&self.randomizers, &weights)).as_bytes());
+        masked_weights.iter().for_each(|it| proof.extend(&it.as_bytes()[..MASKED_WEIGHT_SIZE]));
+
+        let challenges = FactorChallenges::derive(transcript.add_field(&proof[start..]));
+        let factors = collect_secrets(row_count, |row| {
+            challenges.compute_factor(self.permutation[row], &weights[row])
+        });
+        let opening = Zeroizing::new(challenges.index_multiplier * index_opening - mask_opening);
+        proof.extend(prove_product(&generators, transcript, &factors, &opening, rng));
+        Some(proof)
     }
 }
 
-impl Chain {
-    /// Link i is `openings[i] * G + weights[i] * link[i - 1]`. Tracking each link as multiples of G
-    /// and H makes the multiplications fixed-base and independent of each other.
-    fn create(weights: &[Scalar], row_nonces: &[Scalar], rng: &mut impl CryptoRng) -> Self {
-        let row_count = weights.len();
-        let (openings, nonces) = (draw_scalars(row_count, rng), draw_scalars(row_count, rng));
-        // Entry i holds the multiples in the link before row i.
-        let mut multiples = Zeroizing::new(Vec::with_capacity(row_count + 1));
-        multiples.push([Scalar::ZERO, Scalar::ONE]);
-        for (row, (opening, weight)) in openings.iter().zip(weights).enumerate() {
-            let [of_g, of_h] = multiples[row];
-            multiples.push([opening + weight * of_g, weight * of_h]);
-        }
-        let table = get_chain_table();
-        let compute_half = |[of_g, of_h]: [Scalar; 2]| {
-            Point::mul_base(&of_g.div_by_2()) + table * &of_h.div_by_2()
-        };
-        let links = encode_doubles(row_count, |row| compute_half(multiples[row + 1]));
-        let announcements = encode_doubles(row_count, |row| {
-            let [of_g, of_h] = multiples[row];
-            compute_half([nonces[row] + row_nonces[row] * of_g, row_nonces[row] * of_h])
-        });
-        let total_opening = Zeroizing::new(multiples[row_count][0]);
-        Self { links, announcements, openings, nonces, total_opening }
-    }
+/// Returns the last two fields of a proof. They show the product of `factors`, to which the earlier
+/// fields commit with `opening`.
+fn prove_product(
+    generators: &Generators,
+    mut transcript: Transcript,
+    factors: &[Scalar],
+    opening: &Scalar,
+    rng: &mut impl CryptoRng,
+) -> Vec<u8> {
+    let (row_count, step_count) = (factors.len(), factors.len() - 1);
+    let mut products = Zeroizing::new(factors.to_vec());
+    (1..row_count).for_each(|row| products[row] = products[row - 1] * factors[row]);
+    // The first partial product is the first factor, and the last one is public.
+    let (mut nonces, mut product_nonces) =
+        (draw_scalars(row_count, rng), draw_scalars(row_count, rng));
+    product_nonces[step_count] = Scalar::ZERO;
+    nonces[0] = product_nonces[0];
+    let constant_terms = collect_secrets(step_count, |row| -product_nonces[row] * nonces[row + 1]);
+    let linear_terms = collect_secrets(step_count, |row| {
+        product_nonces[row + 1]
+            - factors[row + 1] * product_nonces[row]
+            - products[row] * nonces[row + 1]
+    });
+    let openings = draw_scalars(3, rng);
+    let commitments: Vec<Point> = ([&nonces, &constant_terms, &linear_terms].into_par_iter())
+        .zip(&*openings)
+        .map(|(values, opening)| generators.commit_to_vector(values, opening))
+        .collect();
+    let mut elements = encode_points(&commitments);
+
+    let challenge = derive_scalar(transcript.add_field(elements.as_flattened()), 0);
+    let respond = |(nonce, witness): (&Scalar, &Scalar)| (nonce + challenge * witness).to_bytes();
+    elements.extend([(&openings[0], opening), (&openings[1], &openings[2])].map(respond));
+    elements.par_extend(nonces.par_iter().zip(factors).map(respond));
+    elements.par_extend(constant_terms.par_iter().zip(&*linear_terms).map(respond));
+    elements.into_flattened()
+}
+
+/// Returns scalars that are uniform below 2^159.
+fn draw_weight_masks(count: usize, rng: &mut impl CryptoRng) -> Zeroizing<Vec<Scalar>> {
+    let draw_mask = |_| {
+        let mut bytes = Zeroizing::new(rng.random::<[u8; MASKED_WEIGHT_SIZE]>());
+        bytes[MASKED_WEIGHT_SIZE - 1] &= 0x7f;
+        widen_scalar(&bytes)
+    };
+    Zeroizing::new((0..count).map(draw_mask).collect())
+}
+
+/// Returns whether `sum`, which is below 2^160, is from 2^128 to 2^159 - 1. Every weight reaches each
+/// of those values with exactly one mask.
+fn is_masked(sum: &Scalar) -> bool {
+    let high_bits = u32::from_le_bytes(sum.as_bytes().as_chunks().0[4]);
+    high_bits.wrapping_sub(1) < (1 << 31) - 1
+}
+
+fn collect_secrets(
+    count: usize,
+    compute: impl Fn(usize) -> Scalar + Send + Sync,
+) -> Zeroizing<Vec<Scalar>> {
+    Zeroizing::new((0..count).into_par_iter().map(compute).collect())
 }

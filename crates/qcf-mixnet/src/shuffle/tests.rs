@@ -84,16 +84,29 @@ fn every_element_of_a_proof_and_of_an_output_is_checked() {
     let verify = |proof: &ShuffleProof, output: &RowList| {
         proof.verify(&servers.get_key(), &HOP, &input, output).map(drop)
     };
-    for index in 0..proof.as_bytes().len() / 32 {
-        let mut elements = proof.as_bytes().as_chunks().0.to_vec();
-        if index < 3 * 3 + ANNOUNCEMENT_COUNT {
-            shift_point(&mut elements[index], 1);
-        } else {
-            elements[index] = (decode_scalar(&elements[index]).unwrap() + Scalar::ONE).to_bytes();
+    let ProofFields { announcements, weight_responses, product_commitments, product_responses } =
+        proof.split_fields();
+    let elements = [
+        (announcements, 32, true),
+        (&weight_responses[..32], 32, false),
+        (&weight_responses[32..], MASKED_WEIGHT_SIZE, false),
+        (product_commitments, 32, true),
+        (product_responses, 32, false),
+    ];
+    let mut offset = 0;
+    for (field, size, is_point) in elements {
+        for _ in field.chunks(size) {
+            let mut bytes = proof.as_bytes().to_vec();
+            match is_point {
+                true => shift_point(bytes[offset..].first_chunk_mut().unwrap(), 1),
+                false => bytes[offset] ^= 1,
+            }
+            let altered = ShuffleProof::from_bytes(bytes).unwrap();
+            assert_eq!(verify(&altered, &output), Err(MixnetError::InvalidProof), "byte {offset}");
+            offset += size;
         }
-        let altered = ShuffleProof::from_bytes(elements.into_flattened()).unwrap();
-        assert_eq!(verify(&altered, &output), Err(MixnetError::InvalidProof), "element {index}");
     }
+    assert_eq!(offset, proof.as_bytes().len());
     for index in 0..3 * COLUMN_COUNT {
         let mut elements = output.as_bytes().as_chunks().0.to_vec();
         shift_point(&mut elements[index], 1);
@@ -102,22 +115,108 @@ fn every_element_of_a_proof_and_of_an_output_is_checked() {
     }
 }
 
+/// Adds `error` to the scalar at `offset`.
+fn shift_scalar(bytes: &mut [u8], offset: usize, error: Scalar) {
+    let element = bytes[offset..].first_chunk_mut().unwrap();
+    *element = (decode_scalar(element).unwrap() + error).to_bytes();
+}
+
 #[test]
-fn errors_in_two_chain_equations_do_not_cancel() {
+fn errors_in_the_two_opening_equations_do_not_cancel() {
     let (mut servers, input) = (Servers::new(2, 4, 1), create_input(ROW_COUNT));
     let (key, Shuffle { output, proof, .. }) =
         (servers.get_key(), servers.shuffle_rows(&HOP, &input));
-    let known_weights = proof.decode(&key, &HOP, &input, &output).unwrap().chain_weights;
-    // The author knows the weights of its unaltered proof.
-    for weights in [vec![Scalar::ONE; 2], known_weights] {
-        let mut elements = proof.as_bytes().as_chunks().0.to_vec();
-        let start = 3 * ROW_COUNT + ANNOUNCEMENT_COUNT + RESPONSE_COUNT;
-        for (element, error) in elements[start..].iter_mut().zip([weights[1], -weights[0]]) {
-            *element = (decode_scalar(element).unwrap() + error).to_bytes();
-        }
-        let altered = ShuffleProof::from_bytes(elements.into_flattened()).unwrap();
-        let result = altered.verify(&key, &HOP, &input, &output);
+    let known_weight = proof.decode(&key, &HOP, &input, &output).unwrap().equation_weight;
+    let start = proof.as_bytes().len() - proof.split_fields().product_responses.len();
+    // The author knows the weight of its unaltered proof.
+    for weight in [Scalar::ONE, known_weight] {
+        let mut bytes = proof.as_bytes().to_vec();
+        shift_scalar(&mut bytes, start, weight);
+        shift_scalar(&mut bytes, start + 32, -Scalar::ONE);
+        let result = ShuffleProof::from_bytes(bytes).unwrap().verify(&key, &HOP, &input, &output);
         assert_eq!(result.err(), Some(MixnetError::InvalidProof));
+    }
+}
+
+/// The first two rows are the identity, so equation 4 holds whatever their weights are.
+#[test]
+fn product_equation_alone_refuses_a_mapping_that_is_no_permutation() {
+    let (mut servers, mut input) = (Servers::new(2, 4, 1), create_input(ROW_COUNT));
+    input.points[..2 * COLUMN_COUNT].fill(Point::default());
+    let (key, rng) = (servers.get_key(), &mut servers.rng);
+    for (mapping, is_valid) in [([1, 0, 2, 3, 4], true), ([1, 1, 2, 3, 4], false)] {
+        let secret = ShuffleSecret::from_permutation(&key, Zeroizing::new(mapping.into()), rng);
+        let Shuffle { output, proof, .. } = secret.shuffle(&HOP, &input, rng).unwrap();
+        assert_eq!(proof.decode(&key, &HOP, &input, &output).unwrap().check_product(), is_valid);
+        assert_eq!(proof.verify(&key, &HOP, &input, &output).is_ok(), is_valid);
+    }
+}
+
+/// A field that the transcript omitted could be chosen after the challenges that should follow it.
+#[test]
+fn each_field_and_the_output_change_every_later_challenge() {
+    let (mut servers, input) = (Servers::new(2, 4, 1), create_input(ROW_COUNT));
+    let (key, Shuffle { output, proof, .. }) =
+        (servers.get_key(), servers.shuffle_rows(&HOP, &input));
+    let list_challenges = |bytes: Vec<u8>, output: &RowList| {
+        let proof = ShuffleProof::from_bytes(bytes).unwrap();
+        let decoded = proof.decode(&key, &HOP, &input, output).unwrap();
+        let FactorChallenges { index_multiplier, offset } = decoded.factor_challenges;
+        [decoded.weights[0], index_multiplier + offset, decoded.challenge, decoded.equation_weight]
+    };
+    let original = list_challenges(proof.as_bytes().to_vec(), &output);
+    let list_changes =
+        |altered: [Scalar; 4]| [0, 1, 2, 3].map(|index| altered[index] != original[index]);
+    let other_output = servers.shuffle_rows(&HOP, &input).output;
+    assert_eq!(list_changes(list_challenges(proof.as_bytes().to_vec(), &other_output)), [true; 4]);
+    let ProofFields { announcements, weight_responses, product_commitments, product_responses } =
+        proof.split_fields();
+    let fields = [announcements, weight_responses, product_commitments, product_responses];
+    for index in 0..fields.len() {
+        for offset in [0, fields[index].len() - 32] {
+            let mut altered = fields.map(<[u8]>::to_vec);
+            altered[index][offset..offset + 32].fill(0);
+            let changes = list_changes(list_challenges(altered.concat(), &output));
+            assert_eq!(changes, [0, 1, 2, 3].map(|later| later >= index), "field {index}");
+        }
+    }
+}
+
+/// A sum below 2^128 or above 2^159 would show that a row's weight is small or large.
+#[test]
+fn author_discards_an_attempt_whose_masked_weight_is_out_of_range() {
+    let (mut servers, input) = (Servers::new(2, 4, 1), create_input(ROW_COUNT));
+    let (key, rng) = (servers.get_key(), &mut servers.rng);
+    let secret = ShuffleSecret::generate(&key, ROW_COUNT, rng).unwrap();
+    let min_sum = Scalar::from(u128::MAX) + Scalar::ONE;
+    let end = min_sum * Scalar::from(1_u32 << 31);
+    for (mask, is_kept) in
+        [(Scalar::ZERO, false), (min_sum, true), (end - min_sum, true), (end - Scalar::ONE, false)]
+    {
+        let mut masks = [min_sum; ROW_COUNT];
+        masks[3] = mask;
+        assert_eq!(secret.try_prove(&HOP, &input, &input, &masks, rng).is_some(), is_kept);
+    }
+}
+
+#[test]
+fn masked_weights_use_all_159_bits() {
+    let (mut servers, input) = (Servers::new(2, 4, 1), create_input(200));
+    let proof = servers.shuffle_rows(&HOP, &input).proof;
+    let weights = proof.split_fields().weight_responses[32..].as_chunks::<MASKED_WEIGHT_SIZE>().0;
+    for bit in 0..160 {
+        let count = weights.iter().filter(|bytes| bytes[bit / 8] >> (bit % 8) & 1 == 1).count();
+        let expected = if bit < 159 { 70..131 } else { 0..1 };
+        assert!(expected.contains(&count), "bit {bit} is set in {count} of 200 weights");
+    }
+}
+
+#[test]
+fn hops_of_one_and_two_rows_verify() {
+    for input in [1, 2].map(create_input) {
+        let mut servers = Servers::new(2, 4, 1);
+        let Shuffle { output, proof, .. } = servers.shuffle_rows(&HOP, &input);
+        proof.verify(&servers.get_key(), &HOP, &input, &output).unwrap();
     }
 }
 

@@ -3,30 +3,30 @@
 use curve25519_dalek::traits::IsIdentity;
 use rayon::prelude::*;
 
-use super::{Generators, HopContext, ShuffleProof, derive_chain_base, derive_challenge};
+use super::{FactorChallenges, Generators, HopContext, ShuffleProof, Transcript, widen_scalar};
 use crate::{
     COLUMN_COUNT, DecodedKey, DecodedRows, RowList,
     error::{MixnetError, Result, require, require_count},
     group::{
-        Point, Scalar, decode_all, decode_point, decode_scalar, derive_weights, multiply_public,
-        sum_products,
+        Point, Scalar, decode_all, decode_point, decode_scalar, derive_scalar, derive_weights,
+        multiply_public,
     },
-    rows::hash_with_bytes,
 };
 
-/// A proof's points and scalars, with the weights and the challenge of its transcript.
+/// A proof's points and scalars, with the challenges of its transcript.
 pub(super) struct DecodedProof {
-    commitments: Vec<Point>,
-    chain: Vec<Point>,
-    chain_announcements: Vec<Point>,
     announcements: Vec<Point>,
-    responses: Vec<Scalar>,
-    chain_responses: Vec<Scalar>,
-    row_responses: Vec<Scalar>,
-    weights: Vec<Scalar>,
-    challenge: Scalar,
-    /// Combine the chain's equations into one. They depend on the whole proof.
-    pub(super) chain_weights: Vec<Scalar>,
+    pub(super) weights: Vec<Scalar>,
+    randomizer_response: Scalar,
+    masked_weights: Vec<Scalar>,
+    pub(super) factor_challenges: FactorChallenges,
+    product_commitments: Vec<Point>,
+    pub(super) challenge: Scalar,
+    opening_responses: Vec<Scalar>,
+    factor_responses: Vec<Scalar>,
+    step_responses: Vec<Scalar>,
+    /// Combines equations 1 and 2. It depends on the whole proof.
+    pub(super) equation_weight: Scalar,
 }
 
 impl ShuffleProof {
@@ -43,8 +43,12 @@ impl ShuffleProof {
         require_count("output row count", output.get_row_count(), row_count)?;
         require_count("proof row count", self.get_row_count(), row_count)?;
         let proof = self.decode(key, context, input, output)?;
-        require(proof.check_permutation() && proof.check_chain(), MixnetError::InvalidProof)?;
-        let output = output.decode()?;
+        let ((has_product, has_openings), output) = rayon::join(
+            || rayon::join(|| proof.check_product(), || proof.check_openings()),
+            || output.decode(),
+        );
+        require(has_product && has_openings, MixnetError::InvalidProof)?;
+        let output = output?;
         let check_column = |column| proof.check_column(key, input, &output, column);
         require((0..COLUMN_COUNT).into_par_iter().all(check_column), MixnetError::InvalidProof)?;
         Ok(output)
@@ -58,47 +62,69 @@ impl ShuffleProof {
         output: &RowList,
     ) -> Result<DecodedProof> {
         let (fields, row_count) = (self.split_fields(), self.get_row_count());
-        let seed = context.derive_seed(key, input, output, fields.commitments);
-        let chain_seed = hash_with_bytes("qcf-v1-mixing-chain-weights", &seed, self.as_bytes());
-        let announced = [fields.chain, fields.chain_announcements, fields.announcements];
+        let mut transcript = Transcript::new(context, key, input, &output.get_digest());
+        let (randomizer_response, masked_weights) =
+            fields.weight_responses.split_first_chunk().expect("the field starts with a scalar");
+        let mut responses = decode_all(fields.product_responses.as_chunks().0, decode_scalar)?;
         Ok(DecodedProof {
-            commitments: decode_all(fields.commitments, decode_point)?,
-            chain: decode_all(fields.chain, decode_point)?,
-            chain_announcements: decode_all(fields.chain_announcements, decode_point)?,
-            announcements: decode_all(fields.announcements, decode_point)?,
-            responses: decode_all(fields.responses, decode_scalar)?,
-            chain_responses: decode_all(fields.chain_responses, decode_scalar)?,
-            row_responses: decode_all(fields.row_responses, decode_scalar)?,
-            weights: derive_weights(&seed, row_count),
-            challenge: derive_challenge(&seed, announced),
-            chain_weights: derive_weights(&chain_seed, row_count),
+            announcements: decode_all(fields.announcements.as_chunks().0, decode_point)?,
+            weights: derive_weights(transcript.add_field(fields.announcements), row_count),
+            randomizer_response: decode_scalar(randomizer_response)?,
+            masked_weights: masked_weights.as_chunks().0.par_iter().map(widen_scalar).collect(),
+            factor_challenges: FactorChallenges::derive(
+                transcript.add_field(fields.weight_responses),
+            ),
+            product_commitments: decode_all(
+                fields.product_commitments.as_chunks().0,
+                decode_point,
+            )?,
+            challenge: derive_scalar(transcript.add_field(fields.product_commitments), 0),
+            step_responses: responses.split_off(2 + row_count),
+            factor_responses: responses.split_off(2),
+            opening_responses: responses,
+            equation_weight: derive_scalar(transcript.add_field(fields.product_responses), 0),
         })
     }
 }
 
 impl DecodedProof {
-    /// Checks equations 1 to 3: each row of the committed matrix sums to 1, the chain ends in the
-    /// product of the weights, and the row responses hide the matrix times the weights.
-    fn check_permutation(&self) -> bool {
-        let row_count = self.weights.len();
-        let generators = Generators::load(row_count);
-        let sum: Point = (self.commitments.par_iter().enumerate())
-            .map(|(row, commitment)| commitment - generators.get_point(row))
-            .sum();
-        let product: Scalar = self.weights.par_iter().product();
-        let chain_end = self.chain[row_count - 1] - derive_chain_base() * product;
-        let (weighted, responded) = rayon::join(
-            || multiply_public(&self.weights, |row| &self.commitments[row]),
-            || multiply_public(&self.row_responses, |row| generators.get_point(row)),
-        );
-        let respond = |index: usize| Point::mul_base(&self.responses[index]);
-        self.check_response(0, respond(0), sum)
-            && self.check_response(1, respond(1), chain_end)
-            && self.check_response(2, respond(2) + responded, weighted)
+    /// Checks equation 1 plus a multiple of equation 2: the responses are those of the committed vectors.
+    fn check_openings(&self) -> bool {
+        let FactorChallenges { index_multiplier, offset } = self.factor_challenges;
+        let (challenge, weight) = (self.challenge, self.equation_weight);
+        let scalars: Vec<Scalar> = (self.factor_responses.par_iter().enumerate())
+            .map(|(row, response)| {
+                let step_response = self.step_responses.get(row).unwrap_or(&Scalar::ZERO);
+                response + challenge * (offset - self.masked_weights[row]) + weight * step_response
+            })
+            .collect();
+        let generators = Generators::load(scalars.len());
+        let opening = self.opening_responses[0] + weight * self.opening_responses[1];
+        let responded =
+            Point::mul_base(&opening) + multiply_public(&scalars, |row| generators.get_point(row));
+        let [indexes, masks] = [0, 1].map(|index| self.announcements[index]);
+        let [nonces, constant_terms, linear_terms] =
+            [0, 1, 2].map(|index| self.product_commitments[index]);
+        let committed = nonces
+            + (indexes * index_multiplier - masks) * challenge
+            + (constant_terms + linear_terms * challenge) * weight;
+        (responded - committed).is_identity()
     }
 
-    /// Checks equation 4 for one column. One multiplication for all columns would cost a third
-    /// more, because it makes the scalars of the input twice as long.
+    /// Checks equation 3: the committed factors have the product of the input's, and so are the same ones.
+    pub(super) fn check_product(&self) -> bool {
+        let inverse = self.challenge.invert();
+        let steps = self.factor_responses[1..].iter().zip(&self.step_responses);
+        let responded = steps.fold(self.factor_responses[0], |product, (factor, step)| {
+            (product * factor + step) * inverse
+        });
+        let product: Scalar = (self.weights.par_iter().enumerate())
+            .map(|(row, weight)| self.factor_challenges.compute_factor(row, weight))
+            .product();
+        self.challenge != Scalar::ZERO && responded == self.challenge * product
+    }
+
+    /// Checks equation 4 for one column. One multiplication for all columns would make the scalars longer.
     fn check_column(
         &self,
         key: &DecodedKey,
@@ -106,31 +132,11 @@ impl DecodedProof {
         output: &DecodedRows,
         column: usize,
     ) -> bool {
-        let responded = multiply_public(&self.row_responses, output.select_column(column))
-            - key.get_bases()[column] * self.responses[3];
-        let weighted = multiply_public(&self.weights, input.select_column(column));
-        self.check_response(3 + column, responded, weighted)
-    }
-
-    /// Checks the weighted sum of equation 5, which is for each row i:
-    /// `chain_responses[i] * G + row_responses[i] * chain[i - 1] = chain_announcements[i] + challenge * chain[i]`.
-    fn check_chain(&self) -> bool {
-        let weights = &self.chain_weights;
-        let weigh_response =
-            |row| weights.get(row).map_or(Scalar::ZERO, |weight| weight * self.row_responses[row]);
-        let link_scalars: Vec<Scalar> = (weights.par_iter().enumerate())
-            .map(|(row, weight)| weigh_response(row + 1) - self.challenge * weight)
-            .collect();
-        let (links, announcements) = rayon::join(
-            || multiply_public(&link_scalars, |row| &self.chain[row]),
-            || multiply_public(weights, |row| &self.chain_announcements[row]),
+        let (responded, weighted) = rayon::join(
+            || multiply_public(&self.masked_weights, output.select_column(column)),
+            || multiply_public(&self.weights, input.select_column(column)),
         );
-        let start = derive_chain_base() * weigh_response(0);
-        let openings = Point::mul_base(&sum_products(weights, &self.chain_responses));
-        (openings + start + links - announcements).is_identity()
-    }
-
-    fn check_response(&self, announcement_index: usize, responded: Point, claim: Point) -> bool {
-        responded == self.announcements[announcement_index] + claim * self.challenge
+        responded - key.get_bases()[column] * self.randomizer_response
+            == self.announcements[2 + column] + weighted
     }
 }

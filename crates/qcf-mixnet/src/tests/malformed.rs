@@ -91,7 +91,7 @@ fn byte_strings_decode_only_at_the_size_of_a_row_count() {
         (0..1000).filter(|size| is_valid(vec![0; *size])).collect()
     };
     assert_eq!(list_sizes(|bytes| RowList::from_bytes(bytes).is_ok()), [384, 768]);
-    assert_eq!(list_sizes(|bytes| ShuffleProof::from_bytes(bytes).is_ok()), [768, 928]);
+    assert_eq!(list_sizes(|bytes| ShuffleProof::from_bytes(bytes).is_ok()), [692, 776, 860, 944]);
 }
 
 #[test]
