@@ -59,6 +59,10 @@ def decrypt_record(
         reader = Reader(cipher.decrypt(bytes(12), ciphertext, associated_data))
     except InvalidTag:
         raise VerificationError("the record is not for this address and key") from None
-    version, kind = reader.read_integer(1), reader.read_integer(1)
+    header = reader.read_bytes(4)
+    version, kind, length = header[0], header[1], int.from_bytes(header[2:], "little")
+    if version >= 0x80:
+        # The first two bytes name a reply mailbox.
+        version, (kind, length) = 1, divmod(int.from_bytes(header[2:], "big"), 512)
     require(version == 1 and kind in KINDS, f"unknown version {version} or kind {kind}")
-    return KINDS[kind], reader.read_bytes(reader.read_integer(2))
+    return KINDS[kind], reader.read_bytes(length)

@@ -32,7 +32,8 @@ pub struct EnvelopeContext {
 }
 
 /// The randomizer r of one row. Two rows with one r reveal the difference of their plaintexts, so
-/// it can be neither cloned nor stored, and sealing consumes it.
+/// it cannot be cloned, and sealing consumes it. Whoever stores one must erase that copy durably before
+/// its row leaves the device.
 ///
 /// ```compile_fail,E0599
 /// let secret = qcf_mixnet::SealingSecret::generate(&mut rand::rng());
@@ -61,6 +62,19 @@ implement_opaque_debug!(SealingSecret, RowOpening);
 impl EnvelopeContext {
     pub(crate) fn hash_row(&self, row: &Row) -> Digest {
         hash_labeled("qcf-v1-mixing-envelope", &(self, row))
+    }
+}
+
+impl BorshSerialize for SealingSecret {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.to_opening().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SealingSecret {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let scalar = decode_scalar(&RowOpening::deserialize_reader(reader)?.0);
+        scalar.map(Self).map_err(|it| std::io::Error::new(std::io::ErrorKind::InvalidData, it))
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{
     codec::encode,
     constants::MAX_NOTE_SIZE,
     note::{NoteField, NotePart},
-    reply::ReplyKey,
+    reply::{MailboxPrefix, ReplyKey},
     thread::ThreadToken,
 };
 
@@ -41,6 +41,10 @@ pub struct RequestBackup {
     /// Whether the request is accepted if this backup is: before it, or in the same submission.
     #[borsh(skip)]
     pub is_accepted: bool,
+    /// The mailbox that the request has named for its replies.
+    #[borsh(skip)]
+    #[zeroize(skip)]
+    pub reply_mailbox: Option<MailboxPrefix>,
 }
 
 /// As much of a note as its backup holds. A backup is one record, however long the note is.
@@ -87,6 +91,7 @@ impl BackupKey {
         let mut body = plaintext.get_body();
         let mut backup = RequestBackup::deserialize(&mut body).ok()?;
         backup.note = BackupNote(NoteField::from_bytes(body));
+        backup.reply_mailbox = plaintext.get_reply_mailbox();
         backup.is_accepted = plaintext.get_kind() == RecordKind::AcceptedBackup;
         (backup.is_accepted || plaintext.get_kind() == RecordKind::Backup).then_some(backup)
     }
@@ -102,6 +107,7 @@ impl BackupKey {
             token: ThreadToken(Default::default()),
             note: BackupNote::default(),
             is_accepted: false,
+            reply_mailbox: None,
         }
     }
 
@@ -120,7 +126,17 @@ impl RequestBackup {
     ) -> Self {
         let (request_scalar, expiry_s) = key.get_request_inputs();
         let request_scalar = *request_scalar;
-        Self { id, period, expiry_s, request_scalar, token, note, is_accepted: false }
+        let reply_mailbox = key.get_capability().get_named_mailbox();
+        Self {
+            id,
+            period,
+            expiry_s,
+            request_scalar,
+            token,
+            note,
+            is_accepted: false,
+            reply_mailbox,
+        }
     }
 
     /// Recomputes the key of the request to `recipient`, with the polling window of a request that
@@ -134,13 +150,14 @@ impl RequestBackup {
         let ephemeral = Ephemeral::from_bytes(&self.request_scalar).ok()?;
         let identity = network.encode_identity(self.period, recipient);
         let (_, secret) = network.get_master_public_key().encapsulate(&identity, &ephemeral);
-        Some(ReplyKey::from_request_inputs(&ephemeral, expiry_s, &secret))
+        Some(ReplyKey::from_request_inputs(&ephemeral, expiry_s, &secret, self.reply_mailbox))
     }
 
     fn to_plaintext(&self) -> Plaintext {
         let fields = Zeroizing::new(encode(self));
         let body = Zeroizing::new([&fields, self.note.0.as_bytes()].concat());
         let kind = if self.is_accepted { RecordKind::AcceptedBackup } else { RecordKind::Backup };
-        Plaintext::new(kind, &body).expect("the note was truncated to fit")
+        let plaintext = Plaintext::new(kind, &body).expect("the note was truncated to fit");
+        plaintext.with_reply_mailbox(self.reply_mailbox)
     }
 }

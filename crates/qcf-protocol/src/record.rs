@@ -18,9 +18,14 @@ use crate::{
     constants::{MAX_NOTE_SIZE, PROTOCOL_VERSION, RECORD_SIZE, SLOT_LIFETIME_MS},
     error::{Field, require, require_equal},
     merkle::hash_leaf,
+    reply::MailboxPrefix,
 };
 
 const PLAINTEXT_SIZE: usize = 4 + MAX_NOTE_SIZE;
+/// Starts a plaintext that names a reply mailbox, in place of the version.
+const REPLY_MAILBOX_FLAG: u32 = 1 << 31;
+/// Such a plaintext has the body's length in this many bits.
+const LENGTH_BITS: u32 = 9;
 
 /// One entry of a mailbox log. Without a key, only the expiry differs from random.
 #[derive(
@@ -70,6 +75,7 @@ pub struct Plaintext {
     body: Zeroizing<Vec<u8>>,
     /// The start of the padding. It is zero unless a follow-up with room for it has set it.
     pub(crate) trailer: [u8; TRAILER_SIZE],
+    reply_mailbox: Option<MailboxPrefix>,
 }
 
 /// A record on its way to a mailbox log.
@@ -84,7 +90,17 @@ pub struct Submission {
 impl Plaintext {
     pub fn new(kind: RecordKind, body: &[u8]) -> Result<Self, FormatError> {
         check_size(body.len(), MAX_NOTE_SIZE)?;
-        Ok(Self { kind, body: Zeroizing::new(body.to_vec()), trailer: [0; TRAILER_SIZE] })
+        let body = Zeroizing::new(body.to_vec());
+        Ok(Self { kind, body, trailer: [0; TRAILER_SIZE], reply_mailbox: None })
+    }
+
+    /// Names the mailbox of the replies to an anonymous request. That takes no byte of the body.
+    pub fn with_reply_mailbox(self, reply_mailbox: Option<MailboxPrefix>) -> Self {
+        Self { reply_mailbox, ..self }
+    }
+
+    pub fn get_reply_mailbox(&self) -> Option<MailboxPrefix> {
+        self.reply_mailbox
     }
 
     pub fn get_kind(&self) -> RecordKind {
@@ -93,6 +109,28 @@ impl Plaintext {
 
     pub fn get_body(&self) -> &[u8] {
         &self.body
+    }
+
+    fn encode_header(&self) -> [u8; 4] {
+        let (kind, length) = (self.kind as u8, self.body.len() as u16);
+        let Some(prefix) = self.reply_mailbox else {
+            let [low_byte, high_byte] = length.to_le_bytes();
+            return [PROTOCOL_VERSION, kind, low_byte, high_byte];
+        };
+        let fields = u32::from(kind) << LENGTH_BITS | u32::from(length);
+        (REPLY_MAILBOX_FLAG | u32::from(prefix.to_bits()) << 16 | fields).to_be_bytes()
+    }
+
+    /// Returns the kind, the body's length and the reply mailbox.
+    fn decode_header(header: [u8; 4]) -> Option<(RecordKind, u16, Option<MailboxPrefix>)> {
+        let value = u32::from_be_bytes(header);
+        if value & REPLY_MAILBOX_FLAG == 0 {
+            let (version, kind, length): (u8, _, _) = borsh::from_slice(&header).ok()?;
+            return (version == PROTOCOL_VERSION).then_some((kind, length, None));
+        }
+        let (prefix, fields) = (MailboxPrefix::from_bits((value >> 16) as u16), value as u16);
+        let kind = borsh::from_slice(&[(fields >> LENGTH_BITS) as u8]).ok()?;
+        Some((kind, fields % (1 << LENGTH_BITS), Some(prefix)))
     }
 }
 
@@ -126,8 +164,7 @@ impl Record {
         plaintext: &Plaintext,
     ) -> Self {
         let mut buffer = [0; PLAINTEXT_SIZE];
-        let prefix = (PROTOCOL_VERSION, plaintext.kind, plaintext.body.len() as u16);
-        borsh::to_writer(&mut buffer[..4], &prefix).expect("the prefix has 4 bytes");
+        buffer[..4].copy_from_slice(&plaintext.encode_header());
         let (body, padding) = buffer[4..].split_at_mut(plaintext.body.len());
         body.copy_from_slice(&plaintext.body);
         if let Some(trailer) = padding.first_chunk_mut() {
@@ -151,12 +188,10 @@ impl Record {
         if !aead::open(&key, &associated_data, buffer.as_mut_slice(), &fields.tag) {
             return None;
         }
-        let (version, kind, length): (u8, RecordKind, u16) =
-            borsh::from_slice(&buffer[..4]).ok()?;
-        let (body, padding) =
-            buffer[4..].split_at_checked(length.into()).filter(|_| version == PROTOCOL_VERSION)?;
+        let (kind, length, reply_mailbox) = Plaintext::decode_header(*buffer.first_chunk()?)?;
+        let (body, padding) = buffer[4..].split_at_checked(length.into())?;
         let trailer = padding.first_chunk().copied().unwrap_or_default();
-        Some(Plaintext { trailer, ..Plaintext::new(kind, body).ok()? })
+        Some(Plaintext { trailer, reply_mailbox, ..Plaintext::new(kind, body).ok()? })
     }
 
     /// Returns a record that nobody can decrypt. `point` is a fresh [`Ephemeral::get_point`].

@@ -4,7 +4,7 @@
 //! An identity key that is seized later yields the first but not the second, so both the reply and
 //! the session key are forward-secret once the source has erased its [`ReplyKey`].
 
-use std::{fmt, ops::Range};
+use std::{fmt, io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
@@ -17,7 +17,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     LogId, MailboxSelector, Plaintext, Record, RecordKind,
-    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS, SLOT_LIFETIME_MS},
+    constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS, MAX_MAILBOX_BITS, SLOT_LIFETIME_MS},
     note::PartLink,
     thread::ThreadToken,
 };
@@ -27,17 +27,27 @@ const DAY_MS: u64 = 24 * 3600 * 1000;
 const POLLING_DAY_COUNT: u64 = 31;
 /// One U in this many passes [`ReplyCapability::has_hint`].
 const HINT_MODULUS: u8 = 16;
+/// Set in the first byte of every compressed point. A stored [`ReplyCapability`] clears it to say that a
+/// [`MailboxPrefix`] follows, so that one without keeps the encoding of earlier releases.
+const COMPRESSION_FLAG: u8 = 0x80;
+
+/// The first [`MAX_MAILBOX_BITS`] bits of a mailbox's hash, which select it under every layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct MailboxPrefix(u16);
 
 /// The key that both sides hand to their messenger.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 pub struct SessionKey([u8; 32]);
 
 /// What the recipient of a request needs to answer it.
-#[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+#[derive(Clone, ZeroizeOnDrop)]
 pub struct ReplyCapability {
     secret: [u8; 32],
     request_point: [u8; 48],
     request_expiry_s: u32,
+    /// The mailbox that the request has named.
+    #[zeroize(skip)]
+    mailbox: Option<MailboxPrefix>,
 }
 
 /// What the sender of a request needs to read its replies.
@@ -45,6 +55,29 @@ pub struct ReplyCapability {
 pub struct ReplyKey {
     capability: ReplyCapability,
     request_scalar: [u8; 32],
+}
+
+impl MailboxPrefix {
+    /// Takes the lowest [`MAX_MAILBOX_BITS`] of `bits`.
+    pub fn from_bits(bits: u16) -> Self {
+        Self(bits % (1 << MAX_MAILBOX_BITS))
+    }
+
+    pub fn from_selector(selector: &MailboxSelector) -> Self {
+        Self(
+            u16::from_be_bytes([selector.hash.0[0], selector.hash.0[1]]) >> (16 - MAX_MAILBOX_BITS),
+        )
+    }
+
+    pub fn to_bits(self) -> u16 {
+        self.0
+    }
+
+    pub fn to_selector(self) -> MailboxSelector {
+        let mut hash = Digest([0; 32]);
+        hash.0[..2].copy_from_slice(&(self.0 << (16 - MAX_MAILBOX_BITS)).to_be_bytes());
+        MailboxSelector { hash, address: None, is_for_archives: false }
+    }
 }
 
 impl SessionKey {
@@ -75,11 +108,26 @@ impl ReplyCapability {
             secret: *derive_key("qcf-v1-reply-secret", shared_secret, &[]),
             request_point: point.0,
             request_expiry_s,
+            mailbox: None,
         }
+    }
+
+    /// `mailbox` is the [`Plaintext::get_reply_mailbox`] of the request.
+    pub fn with_mailbox(mut self, mailbox: Option<MailboxPrefix>) -> Self {
+        self.mailbox = mailbox;
+        self
+    }
+
+    /// Returns `None` if the mailbox follows from the request's secret.
+    pub fn get_named_mailbox(&self) -> Option<MailboxPrefix> {
+        self.mailbox
     }
 
     /// Returns the mailbox of the replies to an anonymous request.
     pub fn select_mailbox(&self) -> MailboxSelector {
+        if let Some(prefix) = self.mailbox {
+            return prefix.to_selector();
+        }
         let hash = Digest(*derive_key("qcf-v1-reply-mailbox", &self.secret, &[]));
         MailboxSelector { hash, address: None, is_for_archives: false }
     }
@@ -142,6 +190,28 @@ impl ReplyCapability {
     }
 }
 
+impl BorshSerialize for ReplyCapability {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut point = self.request_point;
+        if self.mailbox.is_some() {
+            point[0] &= !COMPRESSION_FLAG;
+        }
+        (&self.secret, point, self.request_expiry_s).serialize(writer)?;
+        self.mailbox.map_or(Ok(()), |prefix| prefix.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for ReplyCapability {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (secret, mut request_point, request_expiry_s): (_, [u8; 48], _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let has_mailbox = request_point[0] & COMPRESSION_FLAG == 0;
+        let mailbox = has_mailbox.then(|| MailboxPrefix::deserialize_reader(reader)).transpose()?;
+        request_point[0] |= COMPRESSION_FLAG;
+        Ok(Self { secret, request_point, request_expiry_s, mailbox })
+    }
+}
+
 impl ReplyKey {
     /// `ephemeral` is the one that the request of `capability` was encrypted with.
     pub fn new(capability: ReplyCapability, ephemeral: &Ephemeral) -> Self {
@@ -157,11 +227,11 @@ impl ReplyKey {
         ephemeral: &Ephemeral,
         expiry_s: u32,
         shared_secret: &[u8; 32],
+        mailbox: Option<MailboxPrefix>,
     ) -> Self {
-        Self::new(
-            ReplyCapability::from_fields(&ephemeral.get_point(), expiry_s, shared_secret),
-            ephemeral,
-        )
+        let capability =
+            ReplyCapability::from_fields(&ephemeral.get_point(), expiry_s, shared_secret);
+        Self::new(capability.with_mailbox(mailbox), ephemeral)
     }
 
     pub fn get_capability(&self) -> &ReplyCapability {
@@ -235,6 +305,38 @@ mod tests {
         let (record, _) = seal_answer(&key, RecordKind::Reply, 1);
         assert!(key.open_reply(&record, LogId { period: 3, ..LOG }).is_none());
         assert!(key.open_reply(&seal_answer(&key, RecordKind::Notice, 1).0, LOG).is_none());
+    }
+
+    #[test]
+    fn stored_capability_keeps_its_mailbox_and_its_size_without_one() {
+        let key = create_reply_key([1; 32], 1);
+        for (mailbox, size) in [(None, 84), (Some(MailboxPrefix::from_bits(0x5a5b)), 86)] {
+            let bytes = borsh::to_vec(&key.get_capability().clone().with_mailbox(mailbox)).unwrap();
+            let loaded: ReplyCapability = borsh::from_slice(&bytes).unwrap();
+            assert_eq!((bytes.len(), loaded.mailbox), (size, mailbox));
+            assert_eq!(loaded.request_point, key.capability.request_point);
+        }
+    }
+
+    #[test]
+    fn prefix_selects_the_mailbox_of_its_hash_under_every_layout() {
+        let selector = create_reply_key([1; 32], 1).get_capability().select_mailbox();
+        let named_selector = MailboxPrefix::from_selector(&selector).to_selector();
+        for bits in 0..=MAX_MAILBOX_BITS {
+            let layout = &crate::Parameters::new(bits).layouts[0];
+            assert_eq!(layout.get_mailbox(&named_selector), layout.get_mailbox(&selector));
+        }
+    }
+
+    #[test]
+    fn plaintext_names_a_mailbox_beside_a_body_of_any_length() {
+        let point = Ephemeral::from_seed(&[1; 32]).get_point();
+        for (bits, length) in [(0, 0), (1, 255), (0x7fff, 256)] {
+            let plaintext = Plaintext::new(RecordKind::FollowUp, &vec![7; length]).unwrap();
+            let plaintext = plaintext.with_reply_mailbox(Some(MailboxPrefix::from_bits(bits)));
+            let record = Record::seal(&[1; 32], &point, LOG, EXPIRY_S, &plaintext);
+            assert!(record.open(&[1; 32], LOG) == Some(plaintext));
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use qcf_protocol::{
     Digest, VerifiedCheckpoint, VerifiedPage,
     backup::{BackupKey, RequestBackup},
     delay::MAX_PERIOD_COUNT,
+    reply::MailboxPrefix,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -40,8 +41,11 @@ pub(crate) struct BackupScan {
     /// Whether it has dropped a backup for [`MAX_REQUEST_COUNT`].
     pub is_truncated: bool,
     /// The requests of which any backup has [`RequestBackup::is_accepted`].
-    #[borsh(deserialize_with = "read_accepted_ids")]
+    #[borsh(deserialize_with = "read_or_default")]
     accepted_ids: BTreeSet<Digest>,
+    /// Each [`RequestBackup::reply_mailbox`], by the id of its request.
+    #[borsh(deserialize_with = "read_or_default")]
+    reply_mailboxes: BTreeMap<Digest, MailboxPrefix>,
 }
 
 /// How a call of [`Client::scan_backups`] ended.
@@ -66,12 +70,13 @@ impl Entry for BackupScan {
 impl BackupScan {
     /// Returns them oldest first. Only [`Self::get_note`] has the note of each.
     pub fn list_backups(&self) -> Vec<RequestBackup> {
-        let add_acceptance = |(backup, _): &(RequestBackup, String)| {
+        let add_skipped_fields = |(backup, _): &(RequestBackup, String)| {
             let mut backup = backup.clone();
             backup.is_accepted = self.accepted_ids.contains(&backup.id);
+            backup.reply_mailbox = self.reply_mailboxes.get(&backup.id).copied();
             backup
         };
-        self.backups.iter().map(add_acceptance).collect()
+        self.backups.iter().map(add_skipped_fields).collect()
     }
 
     pub fn get_note(&self, request_id: &Digest) -> &str {
@@ -86,11 +91,14 @@ impl BackupScan {
             if self.has_backup(&backup.id) {
                 continue;
             }
+            self.reply_mailboxes.extend(backup.reply_mailbox.map(|prefix| (backup.id, prefix)));
             let offset = self.backups.partition_point(|(it, _)| it.expiry_s <= backup.expiry_s);
             let note = backup.note.to_text();
             self.backups.insert(offset, (backup, note));
             if self.backups.len() > MAX_REQUEST_COUNT {
-                self.accepted_ids.remove(&self.backups.remove(0).0.id);
+                let id = self.backups.remove(0).0.id;
+                self.accepted_ids.remove(&id);
+                self.reply_mailboxes.remove(&id);
                 self.is_truncated = true;
             }
         }
@@ -128,6 +136,7 @@ impl Client {
             backups: Vec::new(),
             is_truncated: false,
             accepted_ids: BTreeSet::new(),
+            reply_mailboxes: BTreeMap::new(),
         }));
         let (end_sender, end_receiver) = oneshot::channel::<()>();
         let download = async {
@@ -197,9 +206,9 @@ impl Client {
     }
 }
 
-/// A row of release 0.3 ends without them.
-fn read_accepted_ids(reader: &mut impl io::Read) -> io::Result<BTreeSet<Digest>> {
-    Ok(BTreeSet::deserialize_reader(reader).unwrap_or_default())
+/// Reads a field that a row of release 0.3 ends without.
+fn read_or_default<T: BorshDeserialize + Default>(reader: &mut impl io::Read) -> io::Result<T> {
+    Ok(T::deserialize_reader(reader).unwrap_or_default())
 }
 
 /// Returns whether [`Transaction::store_scan`] has left only the id and the times of `backup`.
@@ -216,6 +225,7 @@ impl Transaction<'_> {
                 let mut redacted = RequestBackup::deserialize_reader(&mut io::repeat(0))?;
                 (redacted.id, redacted.period, redacted.expiry_s) =
                     (backup.id, backup.period, backup.expiry_s);
+                scan.reply_mailboxes.remove(&backup.id);
                 (*backup, *note) = (redacted, String::new());
             } else if is_redacted(backup) {
                 // The entry was deleted during this restore, so the next one must find its secrets again.

@@ -128,6 +128,7 @@ impl Keyring {
         let (address, key) = self.identity_keys.get(&log.period)?;
         let (plaintext, secret) = record.decrypt(key, log)?;
         let (body, capability) = (plaintext.get_body(), ReplyCapability::new(record, &secret));
+        let capability = capability.with_mailbox(plaintext.get_reply_mailbox());
         let link = capability.derive_part_link(record);
         let (note, sender) = match plaintext.get_kind() {
             kind if is_archive(log.period) && kind != RecordKind::Notice => return None,
