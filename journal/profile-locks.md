@@ -27,8 +27,7 @@ This removed the published snapshots with their slot and request counts, the sep
 
 ## Costs and limits
 - The issue asked for less code, and there is more: the engine grew by several hundred lines, part of which fix [profile-3](bug-profile-3.md) and [profile-4](bug-profile-4.md).
-- A read can see a commit whose last syncs still run, and that a kill then undoes. A write never does, so whatever must be durable before it is acted on belongs in a write.
-- A writer that is suspended between its page writes does block reads, as does a commit of over 16 MiB, or a rewrite of the file, for as long as it writes.
+- A read could see a commit that a kill then undid, and waited while a writer wrote its pages. Since [batch-4](bug-batch-4.md) it reads the journal's pages in place of the file's.
 - Each transaction lists the profile's directory. An unlocked read opens two connections. Neither was timed.
 - A deferred file shows that something was deferred, though not what. One that a kill has cut short stays until the wipe.
 

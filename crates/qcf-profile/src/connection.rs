@@ -1,11 +1,16 @@
 //! Opens SQLite connections to a profile, with or without its lock.
 
-use std::{os::unix::ffi::OsStrExt, path::Path, sync::Arc};
+use std::{ffi::CStr, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 
-use crate::{DatabaseFile, ProfileErrorKind, StorageResult, lock_wait::LockWait};
+use crate::{
+    DatabaseFile, ProfileErrorKind, StorageResult,
+    finished_commit::FinishedCommit,
+    lock_wait::LockWait,
+    vfs::{VFS_NAME, connect_to_commit},
+};
 
 /// A write-ahead log would keep deleted rows in a second file, so the profile uses a rollback
 /// journal. A transaction whose changes exceed the cache of 16 MiB costs further syncs.
@@ -60,15 +65,25 @@ impl Location {
         Ok(connection)
     }
 
-    /// Returns a connection that takes no lock, ignores the journal, and keeps each page as it first
-    /// read it. It may see any mixture of two commits.
+    /// Returns a connection that takes no lock, and keeps each page as it first read it. It sees the last
+    /// finished commit, and any pages that a commit journals later. So a value is that of a finished commit
+    /// if a later connection reads it too.
     pub fn connect_without_lock(&self) -> StorageResult<Connection> {
+        let Self::File(file) = self else { return self.connect_without_journal() };
+        connect_to_commit(FinishedCommit::open(file.clone())?, || {
+            let uri = format_file_uri(file.get_path(), VFS_NAME) + "&immutable=1";
+            open_connection(uri, OpenFlags::SQLITE_OPEN_READ_ONLY)
+        })
+    }
+
+    /// Like [`Self::connect_without_lock`], but it sees every page that a running commit has written.
+    pub fn connect_without_journal(&self) -> StorageResult<Connection> {
         open_connection(self.format_uri() + "&immutable=1", OpenFlags::SQLITE_OPEN_READ_ONLY)
     }
 
     fn format_uri(&self) -> String {
         match self {
-            Self::File(file) => format_file_uri(file.get_path()),
+            Self::File(file) => format_file_uri(file.get_path(), c"unix"),
             Self::Memory(name) => format!("file:/{name:x}?vfs=memdb"),
         }
     }
@@ -76,12 +91,13 @@ impl Location {
 
 /// Connects to a file that no other process knows.
 pub(crate) fn connect_to_new_file(absolute_path: &Path) -> StorageResult<Connection> {
-    open_connection(format_file_uri(absolute_path), OpenFlags::SQLITE_OPEN_READ_WRITE)
+    open_connection(format_file_uri(absolute_path, c"unix"), OpenFlags::SQLITE_OPEN_READ_WRITE)
 }
 
-fn format_file_uri(absolute_path: &Path) -> String {
+fn format_file_uri(absolute_path: &Path, vfs_name: &CStr) -> String {
     let bytes = absolute_path.as_os_str().as_bytes();
-    format!("file:{}?vfs=unix", String::from_iter(bytes.iter().map(|it| format!("%{it:02x}"))))
+    let path = String::from_iter(bytes.iter().map(|it| format!("%{it:02x}")));
+    format!("file:{path}?vfs={}", vfs_name.to_string_lossy())
 }
 
 fn open_connection(uri: String, access: OpenFlags) -> StorageResult<Connection> {

@@ -71,7 +71,11 @@ impl Database {
         };
         let (version, header) = read_without_waiting(
             || read_format(&connection).map_err(|kind| attribute_error(&connection, kind)),
-            || read_format(&location.connect_without_lock()?),
+            || {
+                let read_unlocked = || read_format(&location.connect_without_lock()?);
+                let format = read_unlocked()?;
+                (read_unlocked()? == format).then_some(format).ok_or(ProfileErrorKind::Locked)
+            },
         )?;
         // The header differs if a concurrent command created the file first.
         let cipher = match new_cipher.filter(|cipher| cipher.header == header) {

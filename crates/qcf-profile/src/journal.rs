@@ -1,4 +1,4 @@
-//! Removes a rollback journal that has outlived its database.
+//! Parses a rollback journal, and removes one that has outlived its database.
 //!
 //! SQLite finds a journal by its path alone. It would roll that of a killed process back into a new
 //! profile or a restored backup, and so damage it.
@@ -21,10 +21,51 @@ pub(crate) const JOURNAL_MAGIC: &[u8] = &[0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x
 pub(crate) const CHANGE_COUNTER_OFFSETS: [u64; 2] = [24, 92];
 /// Offsets in the header of each segment of a journal.
 const RECORD_COUNT_OFFSET: u64 = 8;
+const PAGE_COUNT_OFFSET: u64 = 16;
 const SECTOR_SIZE_OFFSET: u64 = 20;
 const PAGE_SIZE_OFFSET: u64 = 24;
 /// A record is a page between its number and its checksum, which have this size each.
 const RECORD_FIELD_SIZE: u64 = 4;
+
+/// The sizes in the first segment of a journal, in bytes.
+pub(crate) struct JournalHeader {
+    /// At the start of the commit.
+    pub database_size: u64,
+    pub page_size: u64,
+    sector_size: u64,
+}
+
+impl JournalHeader {
+    /// Returns `None` until a segment is synced. The database is unchanged until then.
+    pub fn read(journal: &File) -> io::Result<Option<Self>> {
+        if !is_synced_segment(journal, 0)? {
+            return Ok(None);
+        }
+        let read = |offset| Ok::<_, io::Error>(read_integer(journal, offset)?.map(u64::from));
+        let (Some(page_count), Some(sector_size @ 1..), Some(page_size @ 1..)) =
+            (read(PAGE_COUNT_OFFSET)?, read(SECTOR_SIZE_OFFSET)?, read(PAGE_SIZE_OFFSET)?)
+        else {
+            return Ok(None);
+        };
+        Ok(Some(Self { database_size: page_count * page_size, page_size, sector_size }))
+    }
+
+    /// Returns the number of each page in the synced segments, with its offset in `journal`.
+    pub fn list_pages(&self, journal: &File) -> io::Result<Vec<(u32, u64)>> {
+        let (mut pages, mut offset) = (Vec::new(), 0);
+        while is_synced_segment(journal, offset)? {
+            let record_count = read_integer(journal, offset + RECORD_COUNT_OFFSET)?;
+            offset += self.sector_size;
+            for _ in 0..record_count.unwrap_or_default() {
+                let Some(page_number) = read_integer(journal, offset)? else { return Ok(pages) };
+                pages.push((page_number, offset + RECORD_FIELD_SIZE));
+                offset += self.page_size + 2 * RECORD_FIELD_SIZE;
+            }
+            offset = offset.next_multiple_of(self.sector_size);
+        }
+        Ok(pages)
+    }
+}
 
 pub(crate) fn get_journal_path(database: &Path) -> PathBuf {
     let mut path = database.as_os_str().to_owned();
@@ -82,26 +123,14 @@ fn is_linked(file: &File) -> io::Result<bool> {
 
 /// Returns the change counter of the first page, if a synced segment of `journal` holds that page.
 fn find_start_counter(journal: &File) -> io::Result<Option<u32>> {
-    let read = |offset| Ok::<_, io::Error>(read_integer(journal, offset)?.map(u64::from));
-    let (Some(sector_size @ 1..), Some(page_size)) =
-        (read(SECTOR_SIZE_OFFSET)?, read(PAGE_SIZE_OFFSET)?)
-    else {
-        return Ok(None);
-    };
-    let mut offset = 0;
-    while read_bytes::<8>(journal, offset)?.is_some_and(|magic| magic == JOURNAL_MAGIC) {
-        let record_count = read(offset + RECORD_COUNT_OFFSET)?.unwrap_or_default();
-        offset += sector_size;
-        for _ in 0..record_count {
-            match read(offset)? {
-                None => return Ok(None),
-                Some(1) => return read_change_counter(journal, offset + RECORD_FIELD_SIZE),
-                Some(_) => offset += page_size + 2 * RECORD_FIELD_SIZE,
-            }
-        }
-        offset = offset.next_multiple_of(sector_size);
-    }
-    Ok(None)
+    let Some(header) = JournalHeader::read(journal)? else { return Ok(None) };
+    let first_page = header.list_pages(journal)?.into_iter().find(|(number, _)| *number == 1);
+    first_page.map_or(Ok(None), |(_, offset)| read_change_counter(journal, offset))
+}
+
+/// SQLite writes the magic number of a segment after it has synced its records.
+fn is_synced_segment(journal: &File, offset: u64) -> io::Result<bool> {
+    Ok(read_bytes::<8>(journal, offset)?.is_some_and(|magic| magic == JOURNAL_MAGIC))
 }
 
 /// Returns `None` if the page at `page_offset` is torn or damaged, which its own journal may repair.

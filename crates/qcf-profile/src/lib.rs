@@ -15,6 +15,7 @@ mod deferred;
 mod directory_lock;
 mod disk_error;
 mod error;
+mod finished_commit;
 mod journal;
 mod layout;
 mod lock_wait;
@@ -30,6 +31,7 @@ mod storage;
 mod tests;
 mod transaction;
 mod unlocked_read;
+mod vfs;
 mod wipe;
 
 pub use self::{

@@ -109,7 +109,7 @@ impl Storage {
         (Self { lock_wait: lock_wait.into(), ..self.clone() }, cancellation)
     }
 
-    /// Returns the result of `body` for the latest commit, whose last syncs may still be running. If a commit
+    /// Returns the result of `body` for the latest finished commit, which no kill can undo. If a commit
     /// changes the file meanwhile, `body` runs again.
     pub fn read<T>(
         &self,

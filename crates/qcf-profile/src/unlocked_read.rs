@@ -1,9 +1,9 @@
 //! Reads that wait for no lock.
 //!
 //! A commit takes longer if it stores messages, so a connection that waited for it would show what
-//! decrypts. A writer may also be suspended for hours. But the file changes only for a moment between
-//! two syncs of a commit, and the manifest ties every row to one commit. So a read that ignores the
-//! lock sees one whole commit, or fails and is repeated. That commit may still await its last syncs.
+//! decrypts. A writer may also be suspended for hours. But the journal hides the pages of an unfinished
+//! commit, and the manifest ties every row to one commit. So a read that ignores the lock sees the last
+//! finished commit, or fails and is repeated.
 
 use std::sync::Arc;
 
@@ -29,7 +29,7 @@ pub(crate) struct SharedState {
 }
 
 impl SharedState {
-    /// Returns the result of `body` for a commit that was the latest from its start to its end.
+    /// Returns the result of `body` for a finished commit that was the latest from its start to its end.
     pub fn read_unlocked<T>(
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
@@ -49,7 +49,8 @@ impl SharedState {
         // Under another key, this fails.
         transaction.load_manifest()?;
         let result = body(&transaction)?;
-        // `body` may have compared the rows with a directory lock, which a later commit has preceded.
+        // `body` may have compared the rows with a directory lock, which a later commit has preceded. Or
+        // `connection` was opened before the journal of an unfinished commit, and has read that one.
         let latest_version = read_manifest_version(&self.location.connect_without_lock()?)?;
         self.location.check_identity()?;
         if transaction.cache.get_manifest_version() != Some(latest_version) {
@@ -61,7 +62,7 @@ impl SharedState {
 
     /// Fails if the profile has another key by now, or will have after the running commit.
     pub fn check_key(&self, cipher: &Cipher) -> StorageResult<()> {
-        let read_unlocked = || read_header(&self.location.connect_without_lock()?);
+        let read_unlocked = || read_header(&self.location.connect_without_journal()?);
         let header = read_without_waiting(
             || self.location.check_identity().and(Err(ProfileErrorKind::Locked)),
             read_unlocked,

@@ -196,7 +196,7 @@ impl Profile {
         (Self { storage }, cancellation)
     }
 
-    /// Waits for no commit, and may see one whose last syncs are still running. `body` may run several times.
+    /// Waits for no commit, and sees the last finished one. `body` may run several times.
     pub(crate) fn read<T>(
         &self,
         body: impl Fn(&Transaction) -> StorageResult<T>,

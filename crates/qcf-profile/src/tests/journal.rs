@@ -1,7 +1,14 @@
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{FileExt, symlink},
+    path::Path,
+};
 
-use super::{Row, list_rows, open_storage, open_with_secret, put_row};
-use crate::{DatabaseFile, FILE_NAME, Storage, journal::remove_foreign_journal};
+use super::{Row, list_rows, locks::lock_profile, open_storage, open_with_secret, put_row};
+use crate::{
+    DatabaseFile, FILE_NAME, ProfileErrorKind, ProfileSecret, Storage, cipher::Cipher,
+    journal::remove_foreign_journal,
+};
 
 const JOURNAL_NAME: &str = "profile.db-journal";
 
@@ -13,6 +20,8 @@ struct KilledCommit {
     /// As if the kill had directly preceded the deletion of the journal.
     written_database: Vec<u8>,
     journal: Vec<u8>,
+    /// That of `written_database`.
+    complete_journal: Vec<u8>,
 }
 
 fn kill_commit() -> KilledCommit {
@@ -25,10 +34,17 @@ fn kill_commit() -> KilledCommit {
     let files = storage.write(|transaction| {
         (0..10).try_for_each(|key| transaction.put(&Row(key, "y".repeat(60_000))))?;
         transaction.inner.cache_flush()?;
+        fs::hard_link(directory.path().join(JOURNAL_NAME), directory.path().join("link"))?;
         Ok((read_file(FILE_NAME), read_file(JOURNAL_NAME)))
     });
     let (torn_database, journal) = files.unwrap();
-    KilledCommit { backup, torn_database, written_database: read_file(FILE_NAME), journal }
+    KilledCommit {
+        backup,
+        torn_database,
+        written_database: read_file(FILE_NAME),
+        journal,
+        complete_journal: read_file("link"),
+    }
 }
 
 fn create_directory(database: Option<&[u8]>, journal: &[u8]) -> tempfile::TempDir {
@@ -68,6 +84,49 @@ fn own_journal_is_kept_and_rolled_back() {
         let directory = create_directory(Some(&torn_database), &journal);
         assert!(list_rows(&open_storage(&directory)) == [Row(0, "x".repeat(50_000))]);
     }
+}
+
+#[test]
+fn unlocked_read_sees_no_commit_that_will_be_rolled_back() {
+    let KilledCommit { backup, torn_database, written_database, journal, complete_journal } =
+        kill_commit();
+    for (database, journal) in [(written_database, complete_journal), (torn_database, journal)] {
+        let directory = create_directory(Some(&backup), &[]);
+        let (reader, lock) = (open_storage(&directory), lock_profile(directory.path()));
+        let file = DatabaseFile::open(directory.path()).unwrap();
+        fs::write(directory.path().join(JOURNAL_NAME), &journal).unwrap();
+        file.get_descriptor().write_all_at(&database, 0).unwrap();
+        for reader in [&reader, &open_storage(&directory)] {
+            assert!(list_rows(reader) == [Row(0, "x".repeat(50_000))]);
+            reader.check_integrity().unwrap();
+        }
+        drop(lock);
+        assert!(list_rows(&reader) == [Row(0, "x".repeat(50_000))] && !has_journal(&directory));
+    }
+}
+
+#[test]
+fn read_beside_a_suspended_writer_sees_neither_its_rows_nor_its_key() {
+    let (directory, secret) = (tempfile::tempdir().unwrap(), Some(ProfileSecret::Key(&[1; 32])));
+    let storage = open_with_secret(directory.path(), secret).unwrap();
+    put_row(&storage, 0, "finished");
+    let result = storage.write(|transaction| {
+        // Each flush writes one segment of the journal, and then its pages.
+        let check_readers = || {
+            transaction.inner.cache_flush().unwrap();
+            for reader in [&storage, &open_with_secret(directory.path(), secret).unwrap()] {
+                assert_eq!(list_rows(reader), [Row(0, "finished".into())]);
+            }
+        };
+        transaction.put(&Row(0, "unfinished".into()))?;
+        transaction.write_packed_tables()?;
+        transaction.write_manifest()?;
+        check_readers();
+        transaction.reencrypt(&Cipher::generate(None)?)?;
+        check_readers();
+        Err::<(), _>(ProfileErrorKind::Locked)
+    });
+    assert!(result.is_err() && list_rows(&storage) == [Row(0, "finished".into())]);
 }
 
 #[test]

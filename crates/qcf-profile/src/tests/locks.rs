@@ -10,7 +10,7 @@ use super::{Row, list_rows, open_storage, open_with_secret, put_row};
 use crate::{FILE_NAME, ProfileErrorKind, ProfileSecret, Storage};
 
 /// Holds the lock of a process that is suspended in a commit.
-fn lock_profile(directory: &Path) -> Connection {
+pub fn lock_profile(directory: &Path) -> Connection {
     let connection = Connection::open(directory.join(FILE_NAME)).unwrap();
     connection.execute_batch("BEGIN EXCLUSIVE").unwrap();
     connection
