@@ -32,6 +32,10 @@ pub struct FetchReport {
     /// That of `completeness`.
     pub key_status: Option<KeyStatus>,
     pub bytes_received: u64,
+    /// Whether a congested relay has deferred this sync. Ask for a wake-up at
+    /// `completeness.next_sync_ms`; no relay can defer the next call.
+    #[uniffi(default = false)]
+    pub is_deferred: bool,
 }
 
 /// Counts of records, which never decrease during a fetch.
@@ -145,6 +149,7 @@ impl Client {
 impl From<qcf_client::FetchReport> for FetchReport {
     fn from(report: qcf_client::FetchReport) -> Self {
         Self {
+            is_deferred: report.is_deferred(),
             request_id: format_request_id(report.mailbox),
             is_fresh: report.freshness == Freshness::Fresh,
             time_ms: report.time_ms,

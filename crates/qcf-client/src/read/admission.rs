@@ -47,6 +47,8 @@ pub(super) struct Admission {
     state: Mutex<State>,
     /// Lets downloads start in the order in which they were admitted.
     start_queue: tokio::sync::Mutex<()>,
+    /// Has connected, and awaits the first download.
+    first_operation: Mutex<Option<Operation>>,
 }
 
 #[derive(Default)]
@@ -87,7 +89,17 @@ impl Admission {
             connections: Semaphore::new(MAX_CONNECTION_COUNT),
             state: Mutex::default(),
             start_queue: Default::default(),
+            first_operation: Mutex::default(),
         }
+    }
+
+    pub fn set_first_operation(&self, operation: Option<Operation>) {
+        *self.first_operation.lock() = operation;
+    }
+
+    /// Returns that of [`Self::set_first_operation`] once, and then new ones.
+    pub fn take_operation(&self, core: &Core) -> Operation {
+        self.first_operation.lock().take().unwrap_or_else(|| core.start_operation())
     }
 
     /// Returns `None` if the download has had to wait for others, and would only wait for the same
@@ -120,7 +132,7 @@ impl Admission {
         if !is_repeat && start.elapsed() >= POLL_INTERVAL && self.state.lock().is_in_outage {
             return None;
         }
-        let operation = Arc::new(core.start_operation());
+        let operation = Arc::new(self.take_operation(core));
         self.state.lock().operations.push((Instant::now(), Arc::downgrade(&operation)));
         Some(operation)
     }

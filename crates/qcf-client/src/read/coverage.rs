@@ -28,6 +28,9 @@ pub struct Completeness {
     pub latest_time_ms: Option<u64>,
     /// The agreed time at which a pending receipt is next to be collected.
     pub next_collection_ms: Option<u64>,
+    /// Present only in the report of a sync that a relay has deferred: [`Self::latest_time_ms`] plus
+    /// the delay after which to sync again.
+    pub deferred_until_ms: Option<u64>,
 }
 
 /// How far one mailbox has been downloaded.
@@ -113,9 +116,11 @@ impl Completeness {
 
     /// Returns the agreed time at which the next mailbox or receipt is due: [`Self::latest_time_ms`]
     /// if a mailbox is unchecked, and `None` without a mailbox or a checkpoint.
+    /// [`Self::deferred_until_ms`] replaces it.
     pub fn get_next_sync_ms(&self) -> Option<u64> {
         let get_time_ms = |status: &MailboxStatus| status.due_time_ms.or(self.latest_time_ms);
-        self.mailboxes.iter().filter_map(get_time_ms).chain(self.next_collection_ms).min()
+        let times_ms = self.mailboxes.iter().filter_map(get_time_ms).chain(self.next_collection_ms);
+        self.deferred_until_ms.or(times_ms.min())
     }
 
     /// Returns the earliest [`MailboxStatus::deadline_ms`].
@@ -168,6 +173,7 @@ impl Transaction<'_> {
                 .map(|(last_period, time)| get_key_status(last_period, time)),
             warnings,
             latest_time_ms: latest_time.map(|time| time.time_ms),
+            deferred_until_ms: None,
             next_collection_ms: self
                 .get_next_collection_ms(latest_time.map_or(0, |time| time.time_ms))?,
         })

@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 
@@ -11,7 +11,7 @@ use super::{
     budget::Downloads,
     download::DownloadStep,
     pipeline::{Consumer, Pipeline, PipelineEvent},
-    plan::Selection,
+    plan::{ReadPlan, Selection},
     preview::{MessageListener, Preview},
 };
 use crate::{
@@ -81,6 +81,11 @@ impl FetchOptions {
     ) -> Self {
         Self { on_messages: Some(Arc::new(on_messages)), ..self }
     }
+
+    /// Returns the end of the time budget, if it starts now.
+    fn start_time_budget(&self) -> Option<Instant> {
+        self.time_budget.and_then(|budget| Instant::now().checked_add(budget))
+    }
 }
 
 impl fmt::Debug for FetchOptions {
@@ -113,10 +118,16 @@ impl Client {
     /// it again.
     ///
     /// It also collects the receipts that are due, as [`Self::resolve_outbox`] does.
+    ///
+    /// A congested relay can [defer](FetchReport::is_deferred) it by up to 10 minutes, but not twice in
+    /// a row.
     pub async fn sync(&self, options: &FetchOptions) -> Result<FetchReport, Error> {
         let downloads = &Downloads::default();
-        let sync =
-            |client: Self| async move { client.read_due_mailboxes(options, downloads).await };
+        let sync = |client: Self| async move {
+            let listing = client.create_listing();
+            let read = client.read_due_mailboxes(options, downloads, listing.clone());
+            client.return_report(client.store_transitions_during(read).await?, listing).await
+        };
         self.run_within_budget(options.time_budget, downloads, sync).await
     }
 
@@ -128,8 +139,10 @@ impl Client {
         let listing = self.create_listing();
         let can_confirm =
             matches!(self.reporting, Reporting::OnReturn) && options.on_messages.is_none();
+        let deadline = options.start_time_budget();
+        let plan = self.plan_fetch(Selection::All, options).await?;
         match self
-            .read_mailboxes(Selection::All, options, downloads, listing.clone(), can_confirm)
+            .read_mailboxes(plan, deadline, options, downloads, listing.clone(), can_confirm)
             .await?
         {
             (report, None) => self.return_report(report, listing).await,
@@ -144,31 +157,30 @@ impl Client {
         &self,
         options: &FetchOptions,
         downloads: &Downloads,
+        listing: Option<Listing>,
     ) -> Result<FetchReport, Error> {
-        let listing = self.create_listing();
-        let read = self.read_mailboxes(Selection::Due, options, downloads, listing.clone(), false);
-        let read = read.map_ok(|(report, _)| report);
-        let report = self.collect_receipts_during(read, options.time_budget).await?;
-        self.return_report(report, listing).await
+        let deadline = options.start_time_budget();
+        let mut plan = self.plan_fetch(Selection::Due, options).await;
+        if let Ok(plan @ ReadPlan { is_deferrable: true, .. }) = &mut plan {
+            plan.first_operation =
+                self.connect_in_background(get_download_deadline(deadline)).await;
+        }
+        let is_postponed = plan.as_ref().is_ok_and(|plan| plan.first_operation.is_err());
+        let read = async {
+            Ok(self.read_mailboxes(plan?, deadline, options, downloads, listing, false).await?.0)
+        };
+        let time_budget = deadline.map(|time| time - Instant::now());
+        match is_postponed {
+            true => read.await,
+            false => self.collect_receipts_during(read, time_budget).await,
+        }
     }
 
-    /// Also returns a guard if the last commit has confirmed the messages, which needs `can_confirm`.
-    async fn read_mailboxes(
+    async fn plan_fetch(
         &self,
         selection: Selection,
         options: &FetchOptions,
-        downloads: &Downloads,
-        listing: Option<Listing>,
-        can_confirm: bool,
-    ) -> Result<(FetchReport, Option<ReportGuard>), Error> {
-        let start = Instant::now();
-        let deadline = options.time_budget.and_then(|budget| start.checked_add(budget));
-        let progress = Mutex::new(FetchProgress::default());
-        let update_progress = |update: &dyn Fn(&mut FetchProgress)| {
-            let mut progress = progress.lock();
-            update(&mut progress);
-            options.on_progress.iter().for_each(|on_progress| on_progress(*progress));
-        };
+    ) -> Result<ReadPlan, Error> {
         // Without a time budget, a fetch decrypts the whole page queue.
         let credit_count = match options.time_budget {
             Some(time_budget) => self.count_fetch_decryptions(time_budget),
@@ -180,11 +192,30 @@ impl Client {
         if let Some(first_target) = plan.targets.first_mut() {
             first_target.is_interactive = is_interactive;
         }
+        Ok(plan)
+    }
+
+    /// Also returns a guard if the last commit has confirmed the messages, which needs `can_confirm`.
+    async fn read_mailboxes(
+        &self,
+        plan: ReadPlan,
+        deadline: Option<Instant>,
+        options: &FetchOptions,
+        downloads: &Downloads,
+        listing: Option<Listing>,
+        can_confirm: bool,
+    ) -> Result<(FetchReport, Option<ReportGuard>), Error> {
+        let progress = Mutex::new(FetchProgress::default());
+        let update_progress = |update: &dyn Fn(&mut FetchProgress)| {
+            let mut progress = progress.lock();
+            update(&mut progress);
+            options.on_progress.iter().for_each(|on_progress| on_progress(*progress));
+        };
         let create_preview = |listener| Arc::new(Preview::new(self.profile.clone(), listener));
         let preview = options.on_messages.clone().map(create_preview);
 
         let (sender, receiver) = mpsc::unbounded_channel();
-        let download_deadline = deadline.unwrap_or(start + MAX_CALL_DURATION);
+        let download_deadline = get_download_deadline(deadline);
         let admission = Admission::new();
         let download = self.run_session(plan, download_deadline, &admission, &sender, |step| {
             update_progress(&|progress| match step {
@@ -223,4 +254,8 @@ impl Client {
         };
         Ok((run_blocking(show_rest).await, guard))
     }
+}
+
+fn get_download_deadline(deadline: Option<Instant>) -> Instant {
+    deadline.unwrap_or_else(|| Instant::now() + MAX_CALL_DURATION)
 }

@@ -14,6 +14,7 @@ mod commit_pacer;
 mod commit_planner;
 mod coverage;
 mod decryption;
+mod deferral;
 mod download;
 mod fetch;
 mod keyring;

@@ -1,10 +1,13 @@
 //! What one call reads, fixed by one snapshot of the profile before it connects.
 
+use std::time::SystemTime;
+
 use qcf_protocol::{MailboxSelector, Network, archive::get_archive};
 use rand::Rng;
 
 use super::{
-    Subscription, page_queue::QueueAllowance, schedule::draw_due_delay, subscription::DownloadScope,
+    Subscription, deferral::FirstOperation, page_queue::QueueAllowance, schedule::draw_due_delay,
+    subscription::DownloadScope,
 };
 use crate::{
     Client, Error, InputError, Mailbox,
@@ -28,6 +31,9 @@ pub(super) struct ReadPlan {
     /// The own mailbox, and then the least recently checked first.
     pub targets: Vec<Target>,
     pub allowance: QueueAllowance,
+    /// Whether a relay may defer the call.
+    pub is_deferrable: bool,
+    pub first_operation: FirstOperation,
 }
 
 /// What one download reads.
@@ -115,7 +121,18 @@ impl Client {
             return Err(selection.describe_missing_mailbox().into());
         };
         let allowance = snapshot.get_queue_allowance(credit_count);
-        Ok(ReadPlan { selection, first_mailbox, targets, allowance })
+        let is_deferrable = selection == Selection::Due
+            && !targets.is_empty()
+            && rows.allows_deferral(SystemTime::now());
+        let first_operation = Ok(None);
+        Ok(ReadPlan {
+            selection,
+            first_mailbox,
+            targets,
+            allowance,
+            is_deferrable,
+            first_operation,
+        })
     }
 }
 

@@ -50,10 +50,18 @@ pub struct MailboxRead {
 }
 
 impl FetchReport {
+    /// Returns whether a congested relay has deferred this sync, which then has read and sent nothing.
+    /// [`Completeness::get_next_sync_ms`] says when to sync again, and no relay can defer that call.
+    pub fn is_deferred(&self) -> bool {
+        self.completeness.deferred_until_ms.is_some()
+    }
+
     pub(super) fn new(
         session: SessionResult,
-        Summary { messages, completeness, .. }: Summary,
+        Summary { messages, mut completeness, .. }: Summary,
     ) -> Self {
+        completeness.deferred_until_ms = (completeness.latest_time_ms.zip(session.deferral_delay))
+            .map(|(time_ms, delay)| time_ms + delay.as_millis() as u64);
         let freshness = completeness.decide_freshness(session.selection, session.is_fresh());
         let ends = session.downloads.iter().flat_map(|downloaded| &downloaded.end);
         let time_ms = ends.map(|end| end.get_time_ms()).min().or(completeness.latest_time_ms);

@@ -13,6 +13,7 @@ use super::{
     AgreedTime,
     admission::{Admission, MAX_CONNECTION_COUNT},
     commit::Update,
+    deferral::Postponement,
     download::{DownloadStep, Downloaded, download_mailbox},
     page_queue::{AllowanceShares, QueueAllowance},
     plan::{ReadPlan, Selection, Target},
@@ -37,6 +38,8 @@ pub(super) struct SessionResult {
     /// That of a sync which had to ask for the agreed time.
     pub checkpoint_traffic: Traffic,
     checkpoint_failure: Option<TimeoutError>,
+    /// Present if a relay has deferred the call.
+    pub deferral_delay: Option<Duration>,
 }
 
 /// What the next poll needs to know of a session before it is committed.
@@ -76,6 +79,7 @@ impl SessionResult {
             skipped_count: 0,
             checkpoint_traffic: Traffic::default(),
             checkpoint_failure: None,
+            deferral_delay: None,
         }
     }
 
@@ -105,7 +109,7 @@ impl Client {
     /// Downloads the targets of `plan` until `deadline`, and sends the result to `updates` last.
     pub(super) async fn run_session(
         &self,
-        ReadPlan { selection, first_mailbox, targets, allowance }: ReadPlan,
+        ReadPlan { selection, first_mailbox, mut targets, allowance, first_operation, .. }: ReadPlan,
         deadline: Instant,
         admission: &Admission,
         updates: &mpsc::UnboundedSender<Update>,
@@ -128,9 +132,13 @@ impl Client {
             on_step,
         };
         session.send_update(Update::Credit(allowance));
+        let mut result = SessionResult::new(selection, first_mailbox);
+        match first_operation {
+            Ok(operation) => admission.set_first_operation(operation),
+            Err(cause) => session.skip_downloads(std::mem::take(&mut targets), cause, &mut result),
+        }
         let (immediate, mut deferred): (Vec<_>, Vec<_>) =
             targets.into_iter().partition(|target| target.due_time_ms.is_none());
-        let mut result = SessionResult::new(selection, first_mailbox);
         if immediate.is_empty() && !deferred.is_empty() {
             self.store_transitions_during(session.fetch_time(&mut result)).await;
         }
@@ -172,9 +180,29 @@ impl Client {
 }
 
 impl<F: Fn(DownloadStep)> Session<'_, F> {
+    /// Leaves the due `targets` unfinished. A deferral does so with one at least, which ends the deferrals.
+    fn skip_downloads(
+        &self,
+        targets: Vec<Target>,
+        cause: Postponement,
+        result: &mut SessionResult,
+    ) {
+        let (mut skipped, undue): (Vec<_>, Vec<_>) =
+            targets.into_iter().partition(|target| target.due_time_ms.is_none());
+        match cause {
+            Postponement::Deferred(delay) => {
+                result.deferral_delay = Some(delay);
+                skipped.extend(undue.into_iter().take(usize::from(skipped.is_empty())));
+            }
+            Postponement::Unreachable(failure) => result.checkpoint_failure = Some(failure),
+        }
+        result.skipped_count += skipped.len();
+        skipped.iter().for_each(|target| self.send_update(Update::End(target.scope, None)));
+    }
+
     /// Gets the agreed time without naming a mailbox, since no result depends on the device's clock.
     async fn fetch_time(&self, result: &mut SessionResult) {
-        let (operation, start) = (self.client.core.start_operation(), Instant::now());
+        let (operation, start) = (self.admission.take_operation(&self.client.core), Instant::now());
         match timeout_at(self.deadline, operation.fetch_checkpoint()).await {
             Ok(Ok((checkpoint, freshness))) => {
                 self.admission.record_checkpoint(freshness == Freshness::Fresh, start);

@@ -1,5 +1,7 @@
 //! Which mailboxes a fetch and a sync read, and when.
 
+mod deferral;
+
 use std::{collections::HashSet, time::Duration};
 
 use qcf_protocol::LogId;

@@ -118,6 +118,9 @@ pub struct FetchEntry {
     /// Whether no person waited for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_background: bool,
+    /// When it was first due, if a relay has deferred it. `call` is then its second connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deferred_us: Option<i64>,
     /// `None` if the fetch failed.
     pub checkpoint: Option<CheckpointId>,
     /// Present exactly if `outcome` is `fresh`.

@@ -71,7 +71,8 @@ impl Collector<'_> {
         let timeout = PHASE_TIMEOUT
             + 2 * slot_length
             + host.get_delivery_timeout(&trace.header)
-            + BACKLOG_TIMEOUT;
+            + BACKLOG_TIMEOUT
+            + qcf_client::core::Operation::MAX_DEFERRAL_DELAY;
         self.wait_for_shards(Topic::Drained, timeout).await?;
 
         self.announce_phase("Ending the faults");

@@ -3,6 +3,7 @@
 mod blocks;
 mod eviction;
 pub(crate) mod latency;
+mod link_rate;
 mod outages;
 mod phones;
 mod ramp;
@@ -23,6 +24,7 @@ use self::{
     latency::{
         Span, Summary, compute_mean_ms, find_longest_gap_us, summarize_spans, summarize_windows,
     },
+    link_rate::{FetchWindows, LinkRate},
     outages::{InService, Outage, summarize_outages},
     phones::{PhoneDownloads, summarize_downloads},
     ramp::{RampResult, summarize_ramp},
@@ -68,6 +70,8 @@ pub struct Report {
     /// The simulated fetches for which a person waited, and the others.
     pub foreground_fetch: Summary,
     pub background_fetch: Summary,
+    #[serde(flatten)]
+    pub link_rate: LinkRate,
     #[serde(flatten)]
     pub downloads: PhoneDownloads,
     pub fetch_bytes: Percentiles,
@@ -170,6 +174,7 @@ struct Accumulator {
     phones: Vec<PhoneEntry>,
     foreground_fetches: Vec<Span>,
     background_fetches: Vec<Span>,
+    fetch_windows: FetchWindows,
     fetch_bytes: Vec<i64>,
     fetch_excess_bytes: Vec<i64>,
     outcomes: Outcomes,
@@ -270,9 +275,13 @@ impl Accumulator {
         let span = self.add_call(&fetch.call, fetch.outcome != FetchOutcome::Failed);
         self.spans.fetch.push(span);
         match fetch.is_background {
-            true => self.background_fetches.push(span),
+            true => {
+                let start_us = fetch.deferred_us.unwrap_or(span.start_us);
+                self.background_fetches.push(Span { start_us, ..span });
+            }
             false => self.foreground_fetches.push(span),
         }
+        self.fetch_windows.add_fetch(fetch);
         self.fetch_calls.push(fetch.call.request_count as i64);
         self.outcomes.stale_fetches += usize::from(fetch.outcome == FetchOutcome::Stale);
         if let Some(inbox) = &fetch.inbox {
@@ -358,6 +367,7 @@ impl Accumulator {
             fetch_records: compute_percentiles(self.fetch_records),
             foreground_fetch: summarize_spans(&self.foreground_fetches),
             background_fetch: summarize_spans(&self.background_fetches),
+            link_rate: self.fetch_windows.summarize(server_count),
             downloads: summarize_downloads(&run, &self.phones),
             fetch_bytes: compute_percentiles(self.fetch_bytes),
             fetch_excess_bytes: compute_percentiles(self.fetch_excess_bytes),

@@ -63,6 +63,13 @@ impl Report {
             let [p50, p99] =
                 [self.foreground_fetch.p50_ms, self.foreground_fetch.p99_ms].map(format_ms);
             results.push(format!("simulated fetches for which a person waits: {p50}/{p99}"));
+            results.push(format!(
+                "{} deferred, the slowest background fetch {} ms, peak {:.0} in place of {:.0} Mbit/s",
+                self.link_rate.deferred_fetch_count,
+                format_ms(self.background_fetch.max_ms),
+                self.link_rate.peak_fetch_mbit_s,
+                self.link_rate.undeferred_peak_fetch_mbit_s
+            ));
         }
         if let Some(eviction) = &self.eviction {
             let [write, voting] = [eviction.first_write_ms, eviction.all_voting_ms]

@@ -59,6 +59,9 @@ impl<'a> Connector<'a> {
                 let is_congested =
                     connection.get_recent_greeting().is_some_and(|greeting| greeting.is_congested);
                 self.context.is_congested.fetch_or(is_congested, Relaxed);
+                if is_congested {
+                    self.context.record_deferral();
+                }
                 return Ok(connection);
             }
         }

@@ -45,6 +45,7 @@ pub struct OperationContext {
     first_relay: OnceLock<FirstRelay>,
     /// Whether a relay's greeting has reported congestion.
     pub(super) is_congested: AtomicBool,
+    is_deferred: AtomicBool,
     pub(super) queue_timer: QueueTimer,
     pub(super) selection: Mutex<RelaySelection>,
     pub(super) connections: Connections,
@@ -63,6 +64,7 @@ impl OperationContext {
             needs_padding: AtomicBool::new(false),
             first_relay: OnceLock::new(),
             is_congested: AtomicBool::new(false),
+            is_deferred: AtomicBool::new(false),
             queue_timer: QueueTimer::default(),
             selection: Mutex::default(),
             connections: Connections::default(),
@@ -114,6 +116,15 @@ impl OperationContext {
 
     pub(crate) fn is_congested(&self) -> bool {
         self.is_congested.load(Relaxed)
+    }
+
+    /// Records a relay's request that background reads come back later.
+    pub fn record_deferral(&self) {
+        self.is_deferred.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.is_deferred.load(Relaxed)
     }
 
     /// Returns whether the relays that answer reach no quorum, also before a call has ended with that.

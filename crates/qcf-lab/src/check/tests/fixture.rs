@@ -145,6 +145,7 @@ impl History {
             outcome: FetchOutcome::Fresh,
             checkpoint: Some(checkpoint),
             is_background: false,
+            deferred_us: None,
             attested_nonce: None,
             nonce: Some(Encoded((nonce, nonce_proof))),
             ranges: vec![FetchedRange { log, head, cursor: 0, start: 0, end, records_digest }],

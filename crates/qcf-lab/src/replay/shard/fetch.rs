@@ -26,14 +26,26 @@ type Deliveries = BTreeMap<LogId, (u64, Vec<Digest>)>;
 impl Shard {
     pub(super) async fn run_fetch(
         self: Arc<Self>,
-        task: Task,
+        mut task: Task,
         since_us: i64,
         is_background: bool,
         credential: Option<PendingCredential>,
     ) {
-        let _permit = self.fetch_permits.acquire().await;
+        let mut permit = self.fetch_permits.acquire().await;
+        let (mut call, mut operation) = (self.start_call(&task), self.fetch_core.start_operation());
+        let mut deferred_us = None;
+        if is_background && let Ok(Some(delay)) = operation.check_deferral().await {
+            drop((operation, permit));
+            deferred_us = Some(task.at_us);
+            task.at_us = self.clock.get_time_us() + delay.as_micros() as i64;
+            self.clock.sleep_until_us(task.at_us).await;
+            permit = self.fetch_permits.acquire().await;
+            (call, operation) = (self.start_call(&task), self.fetch_core.start_operation());
+        }
+        let _permit = permit;
         let mut entry = FetchEntry {
-            call: self.start_call(&task),
+            call,
+            deferred_us,
             outcome: FetchOutcome::Failed,
             is_background,
             checkpoint: None,
@@ -54,7 +66,6 @@ impl Shard {
             tokio::task::spawn_blocking(move || shard.decrypt_pages(&credential, &cursors, pages))
         });
 
-        let operation = self.fetch_core.start_operation();
         if !is_background {
             operation.set_interactive();
         }

@@ -7,6 +7,7 @@
 mod assembler;
 mod call;
 mod deadlines;
+mod deferral;
 mod opener;
 mod plan;
 mod requests;

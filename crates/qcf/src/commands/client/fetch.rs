@@ -83,6 +83,7 @@ pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
     create_report(&client, block_on(sync)?, output, |report| {
         let mut download = encode_download(report);
         download["next_sync_ms"] = report.completeness.get_next_sync_ms().into();
+        download["is_deferred"] = report.is_deferred().into();
         download
     })
 }
@@ -220,6 +221,12 @@ fn describe_read(profile: &Profile, read: &MailboxRead) -> String {
 
 fn describe_result(report: &FetchReport) -> String {
     let completeness = &report.completeness;
+    if let Some(time_ms) = completeness.deferred_until_ms {
+        let delay_s = time_ms.saturating_sub(report.time_ms).div_ceil(1000);
+        return format!(
+            "STALE. A congested relay has deferred this sync. Sync again in {delay_s} s, or run `qcf fetch` now."
+        );
+    }
     let (time_ms, sentence) =
         (completeness.get_checked_time_ms(), describe_completeness(completeness));
     match (report.freshness, completeness.get_freshness()) {
