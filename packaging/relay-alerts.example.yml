@@ -23,12 +23,6 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The relay reaches only {{ $value }} servers, so clients avoid it." }
 
-      - alert: QcfRelayMixUnreachable
-        expr: qcf_relay_mixes_reachable < qcf_relay_mix_count
-        for: 10m
-        labels: { severity: ticket }
-        annotations: { summary: "The relay cannot deliver envelopes to a mix, which may be a drained one." }
-
       - alert: QcfRelayOverloaded
         expr: increase(qcf_relay_refused_requests_total[5m]) + increase(qcf_relay_accept_pauses_total[5m]) > 100
         for: 15m

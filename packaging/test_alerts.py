@@ -46,19 +46,9 @@ HEALTHY_SERIES = {
     "qcf_relay_requests_total": "0+900x5 stale 0+900x9 0+900x{n}",
     "qcf_relay_servers_reachable": "36x{n}",
     "qcf_relay_quorum": "27x{n}",
-    "qcf_relay_mixes_reachable": "4x10 3x2 4x{n}",
-    "qcf_relay_mix_count": "4x{n}",
     "qcf_relay_refused_requests_total": "0x10 5000x{n}",
     "qcf_relay_accept_pauses_total": "0x{n}",
     "qcf_relay_certificate_expires_in_s": "2592000-60x{n}",
-    'up{job="qcf-mix"}': "1x{n}",
-    "qcf_mix_state_active": "1x5 stale 1x{n}",
-    "qcf_mix_releases_total": "0+1x5 stale 0+1x9 0+1x{n}",
-    "qcf_mix_backlog_age_ms": "60000x{n}",
-    "qcf_mix_blocked_exits": "0x5 1 0x{n}",
-    "qcf_mix_lost_batches_total": "0x{n}",
-    "qcf_mix_incomplete_batches_total": "0x{n}",
-    "qcf_mix_expired_records_total": "0x{n}",
 }
 
 # Each alert, with the series that differ from the healthy ones.
@@ -101,27 +91,17 @@ FAULTS = [
     ("QcfRelayRestarting", {"qcf_relay_requests_total": "300 100 " * 30}),
     ("QcfRelayRestarting", {'up{job="qcf-relay"}': "1 1 0 " * 21}),
     ("QcfRelayIsolated", {"qcf_relay_servers_reachable": "26x{n}"}),
-    ("QcfRelayMixUnreachable", {"qcf_relay_mixes_reachable": "3x{n}"}),
     ("QcfRelayOverloaded", {"qcf_relay_refused_requests_total": "0+100x{n}"}),
     (
         "QcfRelayCertificateExpiring",
         {"qcf_relay_certificate_expires_in_s": "86400-60x{n}"},
     ),
-    ("QcfMixDown", {"qcf_mix_state_active": "1x5 stale"}),
-    ("QcfMixRestarting", {"qcf_mix_releases_total": "1 0 " * 30}),
-    ("QcfMixRestarting", {'up{job="qcf-mix"}': "1 1 0 " * 21}),
-    ("QcfMixExitDropsRecords", {"qcf_mix_incomplete_batches_total": "0x5 1x{n}"}),
-    ("QcfMixBlockedExit", {"qcf_mix_blocked_exits": "0x5 1x{n}"}),
-    ("QcfMixBacklog", {"qcf_mix_backlog_age_ms": "0+60000x{n}"}),
-    ("QcfMixLostSends", {"qcf_mix_lost_batches_total": "0x5 1x{n}"}),
-    ("QcfMixLostSends", {"qcf_mix_expired_records_total": "0x5 1x{n}"}),
-    ("QcfMixLostSends", {"qcf_mix_lost_batches_total": "1x{n}"}),
 ]
 LONG_TESTS = {None, "QcfScrubStalled", "QcfTooFewUsersPerMailbox"}
 
 
 def add_job_label(name: str) -> str:
-    match = re.match("qcf(_relay|_mix)?(?=_)", name)
+    match = re.match("qcf(_relay)?(?=_)", name)
     return f'{name}{{job="{match[0].replace("_", "-")}"}}' if match else name
 
 

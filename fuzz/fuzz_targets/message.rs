@@ -54,8 +54,7 @@ fn check_request(request: Request) {
                 submission.envelopes.iter().for_each(|envelope| _ = envelope.compute_key());
             }
         }
-        Request::Mix(_)
-        | Request::Registration(_)
+        Request::Registration(_)
         | Request::Readiness(_)
         | Request::PassCount { .. }
         | Request::ProbeShare(_) => {}
@@ -95,8 +94,7 @@ fn check_response(response: Response) {
                 _ = state.verify(CHECKPOINT.clone())
             }
         },
-        Response::Mix(_)
-        | Response::Registration(_)
+        Response::Registration(_)
         | Response::Readiness(_)
         | Response::PassCount(_)
         | Response::ProbeShare(_)

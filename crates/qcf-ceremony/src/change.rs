@@ -19,10 +19,7 @@ use crate::{
     driver::run_ceremony,
     handover_size::check_handover_size,
     plan::Plan,
-    usability::{
-        check_config_size, check_envelope_room, check_handover_room, check_layouts_and_domains,
-        check_mix_keys,
-    },
+    usability::{check_config_size, check_handover_room, check_layouts_and_domains},
 };
 
 /// Leaves 27 operators in different organizations time to approve and to join the reshare.
@@ -117,20 +114,15 @@ impl ChangeFile {
             current,
             network.get_schedule().get_period(expiry_ms),
         )?;
-        check_envelope_room(parameters, current)?;
         check_config_size(parameters, roster)?;
         let members = roster.members.iter().map(|member| &member.descriptor);
-        check_handover_room(parameters, current, members.clone())?;
-        check_mix_keys(&parameters.mixes, members)?;
+        check_handover_room(parameters, current, members)?;
         if let Some(plan) = self.build_plan(&network) {
             self.verify_members(&plan, roster)?;
             // Only a roster that does not grow may keep parameters that exceed the limit.
             let is_larger = plan.members.len() > roster.members.len();
             check_handover_room(parameters, current.filter(|_| !is_larger), &plan.members)?;
             check_handover_size(&self.proposal, roster, &plan.members)?;
-            check_mix_keys(&parameters.mixes, &plan.members)?;
-            let is_new = |member: &&Descriptor| roster.find_index(&member.identity_key).is_none();
-            check_mix_keys(network.get_mixes(), plan.members.iter().filter(is_new))?;
         }
         Ok(network)
     }

@@ -18,9 +18,7 @@ use crate::{
     driver::run_ceremony,
     plan::Plan,
     save_network,
-    usability::{
-        check_envelope_room, check_handover_room, check_layouts_and_domains, check_mix_keys,
-    },
+    usability::{check_handover_room, check_layouts_and_domains},
 };
 
 /// Everything in a network file except the keys that the ceremony generates. Whoever assembles it
@@ -108,9 +106,7 @@ impl Founding {
     /// file by the founding of an earlier release.
     pub fn check_usability(&self) -> Result<(), Error> {
         check_layouts_and_domains(&self.parameters, None, 0)?;
-        check_envelope_room(&self.parameters, None)?;
-        check_handover_room(&self.parameters, None, &self.list_descriptors())?;
-        check_mix_keys(&self.parameters.mixes, &self.list_descriptors())
+        check_handover_room(&self.parameters, None, &self.list_descriptors())
     }
 
     /// A founding that has completed in `keys` creates no new network: joining it restores the file.
@@ -168,8 +164,6 @@ mod tests {
         process, thread,
     };
 
-    use qcf_protocol::{SlotSettings, testing::create_mixes};
-
     use super::*;
     use crate::{Addresses, OperatorKey};
 
@@ -195,11 +189,12 @@ mod tests {
             (signed.unwrap(), (keys, listen))
         };
         let (servers, members): (_, Vec<_>) = (0..4).map(create_member).unzip();
-        let settings = SlotSettings { pass_limit_per_s: 150, ..SlotSettings::LOCAL };
+        let mut parameters = Parameters::new(11);
+        parameters.dkim_domains.insert("b\u{fc}cher.example".into());
         let founding = Founding {
             max_mailbox_bits: 11,
             schedule: Schedule { start_ms: 0, period_ms: 1_000_000 },
-            parameters: Parameters::new(11).with_mixes(create_mixes(2), settings),
+            parameters,
             relays: Vec::new(),
             servers,
         };

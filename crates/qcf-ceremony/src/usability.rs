@@ -2,12 +2,8 @@
 //! to new foundings and proposals only, so every stored configuration stays valid.
 
 use qcf_protocol::{
-    Descriptor, Layout, MixDescriptor, Parameters, Roster,
-    archive::ARCHIVE_FLAG,
-    codec,
+    Descriptor, Layout, Parameters, Roster, archive::ARCHIVE_FLAG, codec,
     constants::MAX_CHANGE_SIZE,
-    parameters::compute_cover_limit,
-    slot::{MIN_ENVELOPE_COUNT, compute_min_pass_limit},
 };
 
 use crate::Error;
@@ -19,57 +15,6 @@ const MAX_LAYOUT_LEAD: u32 = 120;
 const HANDOVER_BYTES_PER_MEMBER: usize = 512;
 /// The other fields of a handover, with slack for longer descriptors and for layouts without desks.
 const HANDOVER_FIXED_BYTES: usize = 1024;
-
-/// Relays find a server or a mix by its identity key.
-pub(crate) fn check_mix_keys<'a>(
-    mixes: &[MixDescriptor],
-    servers: impl IntoIterator<Item = &'a Descriptor>,
-) -> Result<(), Error> {
-    for server in servers {
-        if let Some(mix) = mixes.iter().find(|mix| mix.identity_key == server.identity_key) {
-            return Err(Error::Invalid(format!(
-                "mix {} has the identity key of server {}; each needs a key_directory of its own",
-                mix.name, server.name
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Both mixes of a slot keep room for their cover under its pass limit. A proposal may keep the limit
-/// of the `current` parameters, which an earlier release may have accepted, unless it needs more room.
-pub(crate) fn check_envelope_room(
-    parameters: &Parameters,
-    current: Option<&Parameters>,
-) -> Result<(), Error> {
-    let Parameters { slot_s, pass_limit_per_s, .. } = *parameters;
-    let is_no_worse = |current: &Parameters| {
-        current.slot_s == slot_s
-            && current.pass_limit_per_s <= pass_limit_per_s
-            && compute_mean_cover(current) >= compute_mean_cover(parameters)
-    };
-    if parameters.is_legacy() || parameters.has_server_mixing || current.is_some_and(is_no_worse) {
-        return Ok(());
-    }
-    let cover_limit = compute_cover_limit(compute_mean_cover(parameters));
-    let min_limit =
-        compute_min_pass_limit(u64::from(slot_s) * 1000, cover_limit).div_ceil(slot_s.into());
-    if u64::from(pass_limit_per_s) < min_limit {
-        return Err(Error::Invalid(format!(
-            "pass_limit_per_s {pass_limit_per_s} leaves a slot of {slot_s} s no room for \
-             {MIN_ENVELOPE_COUNT} sends beside its cover; it must be at least {min_limit}"
-        )));
-    }
-    Ok(())
-}
-
-/// Returns the mean cover of one mix in one batch, for the largest layout.
-fn compute_mean_cover(parameters: &Parameters) -> f64 {
-    let mailbox_count = parameters.layouts.iter().map(Layout::get_mailbox_count).max().unwrap_or(0);
-    f64::from(parameters.slot_s) / 3600.0
-        * f64::from(parameters.cover_per_mailbox_per_hour)
-        * f64::from(mailbox_count)
-}
 
 /// Checks what an edited file can hold and no option writes. `latest_period` is the last in which the
 /// parameters can start to apply. What a proposal keeps of the `current` parameters is not checked.

@@ -41,8 +41,6 @@ pub enum InputError {
     /// See [`SendOptions::with_several_records`](crate::SendOptions::with_several_records).
     #[error("the user has not confirmed a note of several records: it has {0}")]
     SeveralRecordsUnconfirmed(NoteSize),
-    #[error("the note needs several records, which only a network whose servers mix accepts")]
-    SeveralRecordsUnsupported,
     #[error(transparent)]
     NamedNoteTooLong(#[from] NoteTooLong),
     #[error("the address is not valid: {0}")]

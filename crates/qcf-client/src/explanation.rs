@@ -16,7 +16,7 @@ pub use self::{
 use crate::{
     BackupStatus, OutboxEntry, Outcome, Profile, ProfileError, SearchResult, SendReport,
     SendStatus,
-    core::{LastFault, MixError, OfferError, Refusal, TimeoutError},
+    core::{LastFault, OfferError, Refusal, SendFailure, TimeoutError},
     transport::ErrorKind,
 };
 
@@ -70,13 +70,9 @@ pub fn describe_status(
     network: &Network,
 ) -> String {
     match status {
-        _ if is_from_before_upgrade(status, network) => format!(
-            "It was sent before the network's upgrade, and has no receipt. {}",
-            describe_search(network)
-        ),
-        SendStatus::Uploading(pending, _) => describe_unconfirmed(pending.due_ms),
+        SendStatus::Uploading(pending) => describe_unconfirmed(pending.due_ms),
         SendStatus::Accepted(pending) if status.is_accepted_with(backup_status) => {
-            describe_accepted(pending.list_signers().is_some(), pending.due_ms)
+            describe_accepted(pending.due_ms)
         }
         SendStatus::Accepted(_) => MISSING_BACKUP_TEXT.into(),
         SendStatus::AcceptedWithoutReceipt => ACCEPTED_WITHOUT_RECEIPT_TEXT.into(),
@@ -88,12 +84,6 @@ pub fn describe_status(
             format!("An earlier release sent it and got no receipt. {}", describe_search(network))
         }
     }
-}
-
-/// Returns whether `status` waits for a separate mix, in a network that no longer has any.
-pub fn is_from_before_upgrade(status: &SendStatus, network: &Network) -> bool {
-    network.get_config().parameters.has_server_mixing
-        && status.get_pending_receipt().is_some_and(|pending| !pending.has_manifest())
 }
 
 /// Returns what `entry` means for the sender. Unlike [`describe_status`], it does not advise sending a
@@ -122,17 +112,16 @@ pub fn describe_entry(
 
 /// Returns what the outcome of `report` means for the sender.
 pub fn describe_outcome(report: &SendReport, network: &Network) -> String {
-    // If the servers mix, a backup leaves with its note, and is unconfirmed for as long as that is.
-    let lacks_only_backup = report.backup_status == Some(BackupStatus::Missing)
-        && (report.acceptance_signers.is_some()
-            || !network.get_config().parameters.has_server_mixing);
+    // A backup leaves with its note, and is unconfirmed for as long as that is.
+    let lacks_only_backup =
+        report.backup_status == Some(BackupStatus::Missing) && report.acceptance_signers.is_some();
     match &report.outcome {
         Outcome::Saved(_) => describe_saved(report.backup_status, network),
         Outcome::Refused(refusal) => format!("{} {REFUSED_TEXT}", describe_refusal(refusal)),
         Outcome::Unknown(_) if lacks_only_backup => MISSING_BACKUP_TEXT.into(),
         Outcome::Unknown(_) => {
             match (report.is_accepted, report.receipt_due_ms.unwrap_or_default()) {
-                (true, due_ms) => describe_accepted(report.acceptance_signers.is_some(), due_ms),
+                (true, due_ms) => describe_accepted(due_ms),
                 (false, due_ms) => describe_unconfirmed(due_ms),
             }
         }
@@ -147,8 +136,8 @@ pub fn describe_outcome(report: &SendReport, network: &Network) -> String {
 /// Returns what to confirm before a note is sent again whose earlier entry has `status`, and no receipt.
 /// `search_instruction` says how to start a search, and is left out if none would help.
 pub fn describe_resend(status: &SendStatus, search_instruction: &str, network: &Network) -> String {
-    let consequence = match status.get_pending_receipt().filter(|_| status.awaits_manifest()) {
-        _ if status.is_agreed() => {
+    let consequence = match status.get_pending_receipt() {
+        _ if status.is_accepted() => {
             "the servers have accepted it, so sending it again would deliver it twice.".to_owned()
         }
         Some(pending) => format!(
@@ -184,12 +173,9 @@ pub fn describe_search_result(result: SearchResult) -> Option<String> {
 /// Returns the cause of `refusal` without protocol terms, and what the sender can do.
 pub fn describe_refusal(refusal: &Refusal) -> &'static str {
     match refusal {
-        Refusal::NeverSent(error) => describe_outage(error),
-        Refusal::NotUploaded(error) if error.is_link_failure() => describe_link_failure(error),
-        Refusal::NoOffer(
-            OfferError::Unavailable { cause, .. } | OfferError::NotReserved { cause, .. },
-        ) if cause.is_link_failure() => describe_link_failure(cause),
-        Refusal::NotUploaded(MixError::NoQuorum(error)) => describe_outage(error),
+        Refusal::NeverSent(error) | Refusal::NotUploaded(SendFailure::Timeout(error)) => {
+            describe_outage(error)
+        }
         Refusal::NotInSlot => "The note did not reach the servers in time.",
         Refusal::BatchAbandoned => {
             "Too many servers lost their keys, so the operators gave up the notes of that time."
@@ -206,29 +192,12 @@ pub fn describe_refusal(refusal: &Refusal) -> &'static str {
     }
 }
 
-fn describe_link_failure(error: &MixError) -> &'static str {
-    match error {
-        MixError::Transport(error) if matches!(error.kind, ErrorKind::DialRefused(_)) => {
-            DIAL_REFUSAL_TEXT
-        }
-        MixError::Transport(error) if error.kind == ErrorKind::RelayOverloaded => OVERLOAD_TEXT,
-        _ => LINK_FAILURE_TEXT,
-    }
-}
-
-/// For `is_agreed`, see [`SendProgress::Accepted`](crate::SendProgress).
-pub fn describe_accepted(is_agreed: bool, receipt_due_ms: u64) -> String {
-    let time = format_time(receipt_due_ms);
-    match is_agreed {
-        true => format!(
-            "You are done, and can go offline. The servers have it, and will deliver it at about {time}. \
-             The delay hides whom it is for. Do not send it again."
-        ),
-        false => format!(
-            "The network has it, and delays it to hide whom it is for. You can go offline. It is not saved \
-             yet; its receipt is due at {time}. Do not send it again."
-        ),
-    }
+pub fn describe_accepted(receipt_due_ms: u64) -> String {
+    format!(
+        "You are done, and can go offline. The servers have it, and will deliver it at about {}. \
+         The delay hides whom it is for. Do not send it again.",
+        format_time(receipt_due_ms)
+    )
 }
 
 fn describe_unconfirmed(receipt_due_ms: u64) -> String {
@@ -244,8 +213,7 @@ fn describe_saved(backup_status: Option<BackupStatus>, network: &Network) -> Str
         Some(BackupStatus::Missing) => {
             " Your codename may not restore it: its backup has no receipt."
         }
-        Some(BackupStatus::Accepted) => " The receipt of its codename backup has not come yet.",
-        Some(BackupStatus::Agreed | BackupStatus::Saved) | None => "",
+        Some(BackupStatus::Accepted | BackupStatus::Saved) | None => "",
     };
     format!(
         "The servers keep it for {} or more. That does not say whether anyone reads it.{caveat}",

@@ -58,8 +58,8 @@ pub use self::{
     },
     send::{
         AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftConflict,
-        DraftStatus, EncodedEnvelope, MAX_SHORT_SLOT_S, Note, NoteSize, OutboxEntry,
-        PendingReceipt, PrivacyWarning, Recipient, RecordBuilder, SearchResult, SendOptions,
-        SendProgress, SendReport, SendStatus, UnfinishedSends,
+        DraftStatus, MAX_SHORT_SLOT_S, Note, NoteSize, OutboxEntry, PendingReceipt, PrivacyWarning,
+        Recipient, RecordBuilder, SearchResult, SendOptions, SendProgress, SendReport, SendStatus,
+        UnfinishedSends,
     },
 };

@@ -56,7 +56,7 @@ pub struct SendReport {
     /// Like `get_privacy_warning`, for the slot that the record took.
     pub privacy_warning: Option<String>,
     /// The indexes of the servers that signed the envelope's acceptance. They deliver the record with no
-    /// further step by the app. Absent before that, and on a network with separate mixes.
+    /// further step by the app. Absent before that.
     #[uniffi(default = None)]
     pub acceptance_signers: Option<Vec<u16>>,
     /// The records that the note takes.

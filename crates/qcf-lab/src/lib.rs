@@ -18,7 +18,6 @@ pub mod regions;
 pub mod replay;
 mod report;
 mod send;
-mod separate_mixes;
 mod serve;
 mod statistics;
 mod temporary_cluster;

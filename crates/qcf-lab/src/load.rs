@@ -26,7 +26,6 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     cover_pool::CoverPool,
     send::{Delivery, PendingSend, Sender, plan_send},
-    separate_mixes::reserve_slot,
     transport::create_relay_transport,
 };
 
@@ -132,12 +131,7 @@ impl Load {
 
     async fn send_record(&self, line: &mut Line) -> Result<()> {
         line.outcome = "refused";
-        let send = async {
-            match self.sender.get_core().get_network().get_config().parameters.has_server_mixing {
-                true => self.send_to_servers(line).await,
-                false => self.send_to_mixes(line).await,
-            }
-        };
+        let send = self.send_to_servers(line);
         let deadline = async {
             self.stop.cancelled().await;
             sleep(DRAIN_TIMEOUT).await
@@ -167,20 +161,6 @@ impl Load {
             bail!("the manifests of the slot lack the record");
         };
         Ok(*proof)
-    }
-
-    async fn send_to_mixes(&self, line: &mut Line) -> Result<SavedProof> {
-        let operation = self.sender.get_core().start_operation();
-        let reserved = reserve_slot(&operation).await?;
-        let slot = *reserved.offer.get_slot();
-        let record = self.create_record(slot.period, slot.expiry_s);
-        let send = reserved.seal_record(record);
-        let result = send.upload(&operation).await;
-        drop(operation);
-        line.upload = Some(Upload::new(record, slot.end_ms, result.is_ok()));
-        result.or_else(|error| if error.was_sent { Ok(()) } else { Err(error) })?;
-        line.outcome = "unknown";
-        Ok(send.collect_receipt(self.sender.get_core()).await?.get_proof().clone())
     }
 
     fn create_record(&self, period: u32, expiry_s: u32) -> (LogId, Record) {

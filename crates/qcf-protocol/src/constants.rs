@@ -35,27 +35,15 @@ pub const MAX_CLOCK_LEAD_MS: u64 = 3000;
 pub const SLOT_LIFETIME_MS: u64 = 3600 * 1000;
 /// The longest slot. With the lifetime, it bounds how long a server must recognize a replay.
 pub const MAX_SLOT_S: u32 = 3600;
-/// Mixes offer this many slots after the current one. With four mixes, a dead one costs two.
+/// This many slots after the current one are open.
 pub const OFFER_LEAD_SLOT_COUNT: u64 = 4;
-/// Mixes offer short slots this far ahead, which leaves a slow client time for its work.
+/// Short slots are open this far ahead, which leaves a slow client time for its work.
 pub const MIN_OFFER_LEAD_MS: u64 = 120 * 1000;
-/// An entry waits this long after a slot's last time for reservations for the envelopes that have one.
+/// An entry mix of release 0.3 waited this long after the end of reservations for their envelopes.
 pub const UPLOAD_GRACE_MS: u64 = 10 * 1000;
-/// After a slot's expiry, the entry has this long to copy the answers from the exit.
-pub const ANSWER_TRANSFER_DURATION_MS: u64 = 10 * 60 * 1000;
-/// An entry keeps an answer that nobody collects this long after its slot's end.
-pub const ANSWER_LIFETIME_MS: u64 = 7 * 24 * 3600 * 1000;
-/// A removed mix stays reachable this long after its last slot expires, since it holds answers.
-pub const MIX_DRAIN_MS: u64 = ANSWER_LIFETIME_MS;
-/// HPKE around a mailbox (4) and a record.
-pub const INNER_ENVELOPE_SIZE: usize = qcf_crypto::sealing::OVERHEAD_SIZE + 4 + RECORD_SIZE;
-/// HPKE around a ticket's hash (32), the work (16) and an inner envelope.
-pub const ENVELOPE_SIZE: usize = qcf_crypto::sealing::OVERHEAD_SIZE + 32 + 16 + INNER_ENVELOPE_SIZE;
-/// It holds the receipt of a record in a log of 2^33 records, under the largest layout.
-pub const ANSWER_SIZE: usize = 2048;
-/// The envelopes or answers of one message between two mixes.
-pub const MAX_PART_SIZE: usize = 192 * 1024;
-/// Each exit has its own queue at every server.
+/// A configuration lists a removed mix for this long after its last slot expires.
+pub const MIX_DRAIN_MS: u64 = 7 * 24 * 3600 * 1000;
+/// The separate mixes that parameters of version 2 or 3 may list.
 pub const MAX_MIX_COUNT: usize = 16;
 /// The relays that the parameters may list.
 pub const MAX_RELAY_COUNT: usize = 64;
@@ -80,8 +68,6 @@ pub const ALLOWANCE_BURST_S: u64 = 10;
 
 /// The padded size of every send and fetch request.
 pub const REQUEST_SIZE: usize = 384;
-/// The padded size of every request from a client to a mix.
-pub const MIX_REQUEST_SIZE: usize = 512;
 /// The padded size of every registration request.
 pub const REGISTRATION_REQUEST_SIZE: usize = 4096;
 /// A registration request whose email does not fit that size is larger by this much.

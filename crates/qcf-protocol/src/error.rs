@@ -5,7 +5,7 @@ use std::{collections::HashSet, hash::Hash, ops::RangeInclusive};
 use qcf_crypto::CryptoError;
 
 pub use crate::field::Field;
-use crate::{ChangeError, Digest, ServerIndex, SlotError, envelope::Role, mixing::MixingError};
+use crate::{ChangeError, Digest, ServerIndex, SlotError, mixing::MixingError};
 
 /// Bytes or text that do not follow a format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -109,10 +109,6 @@ pub enum VerifyError {
     UndecryptableAnswer,
     #[error("the envelope's work does not solve its challenge at difficulty {difficulty}")]
     InvalidWork { difficulty: u32 },
-    #[error("the count is signed in the role {actual:?}, and must be in the role {expected:?}")]
-    WrongRole { actual: Role, expected: Role },
-    #[error("a list of {item_count} items has no part {index} of {length} items")]
-    InvalidPart { index: u32, length: usize, item_count: usize },
 
     // Records, groups and blocks.
     #[error("the record has neither work nor a pass")]

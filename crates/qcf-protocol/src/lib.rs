@@ -12,7 +12,6 @@ pub mod codec;
 pub mod constants;
 pub mod delay;
 pub mod endpoint;
-pub mod envelope;
 pub mod epoch_range;
 pub mod error;
 mod field;

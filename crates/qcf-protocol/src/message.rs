@@ -9,10 +9,9 @@ use crate::{
     change::readiness::ReadinessMap,
     codec::{check_size, to_malformed},
     constants::{
-        CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, MIX_REQUEST_SIZE, PROTOCOL_VERSION,
-        RECORD_SIZE, REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
+        CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
+        REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
     },
-    envelope::{MixRequest, MixResponse},
     mixing::{MixingRequest, MixingResponse},
     registration::{RegistrationRequest, RegistrationResponse},
 };
@@ -39,8 +38,6 @@ pub enum Request {
     /// From an exit. Answered with [`Response::GroupReceipts`] once a checkpoint holds every record
     /// of the group. Repeating it is safe.
     SubmitGroup(Box<GroupSubmission>),
-    /// The only request that a mix takes.
-    Mix(Box<MixRequest>),
     /// Answered with [`Response::ProbeShare`] by a server that is in this epoch.
     ProbeShare(u64),
     /// From an exit. Answered with [`Response::PassCount`] by a server whose latest checkpoint is at
@@ -64,7 +61,6 @@ pub enum Response {
     /// Not verified, and empty unless the server consents to that handover.
     Readiness(ReadinessMap),
     GroupReceipts(Box<GroupReceipts>),
-    Mix(MixResponse),
     /// The key share of [`Network::encode_probe_identity`](crate::Network::encode_probe_identity).
     ProbeShare(Vec<u8>),
     /// The number of records in the committed groups of a slot. It is the server's own claim.
@@ -129,7 +125,6 @@ impl Request {
             Self::SubmitChange(_) => {
                 encode_padded(self, REGISTRATION_REQUEST_SIZE, REGISTRATION_REQUEST_SIZE)
             }
-            Self::Mix(_) => encode_padded(self, MIX_REQUEST_SIZE, MIX_REQUEST_SIZE),
             _ => encode_padded(self, REQUEST_SIZE, REQUEST_SIZE),
         }
     }

@@ -195,7 +195,7 @@ impl Forwarder {
         upstream.wait_for_first_attempt().await;
         upstream.get_session().ok_or_else(|| {
             // Without a quorum the fault may be this relay's, so the client tries another.
-            match upstream.destination.is_mix || self.upstreams.borrow().reaches_quorum() {
+            match self.upstreams.borrow().reaches_quorum() {
                 _ if upstream.has_other_version() => StatusCode::HTTP_VERSION_NOT_SUPPORTED,
                 true => StatusCode::BAD_GATEWAY,
                 false => StatusCode::SERVICE_UNAVAILABLE,

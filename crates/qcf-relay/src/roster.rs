@@ -1,4 +1,4 @@
-//! Follows the chain of roster changes, and keeps one upstream for each server and mix.
+//! Follows the chain of roster changes, and keeps one upstream for each server.
 
 use std::{
     collections::BTreeMap,

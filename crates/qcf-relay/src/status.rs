@@ -34,8 +34,6 @@ pub struct DestinationStatus {
     quorum: usize,
     servers_reachable: usize,
     servers_of_other_version: usize,
-    mix_count: usize,
-    mixes_reachable: usize,
 }
 
 #[derive(Default, Serialize)]
@@ -49,7 +47,6 @@ pub struct RequestCounters {
 impl DestinationStatus {
     pub fn new(network: &Network, upstreams: &UpstreamMap) -> Self {
         let config = network.get_config();
-        let mixes = upstreams.0.values().filter(|upstream| upstream.destination.is_mix);
         Self {
             epoch: config.epoch,
             server_count: config.roster.members.len(),
@@ -59,8 +56,6 @@ impl DestinationStatus {
                 .list_servers()
                 .filter(|server| server.has_other_version())
                 .count(),
-            mix_count: network.get_mixes().len(),
-            mixes_reachable: mixes.filter_map(|mix| mix.get_session()).count(),
         }
     }
 }

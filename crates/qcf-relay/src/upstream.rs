@@ -1,4 +1,4 @@
-//! The relay's pooled connections to the gateway of one server or mix.
+//! The relay's pooled connections to the gateway of one server.
 
 use std::{
     convert::Infallible,
@@ -119,12 +119,11 @@ impl Upstream {
     /// Keeps a session of `connection_count` connections open.
     pub async fn maintain_session(self: Arc<Self>, connection_count: usize) -> Infallible {
         let name = &self.destination.name;
-        let kind = if self.destination.is_mix { "mix" } else { "server" };
         let mut warm_up_time = Instant::now();
         loop {
             let error = match Session::open(&self.destination, connection_count).await {
                 Ok(session) => {
-                    tracing::info!(name, "connected to a {kind}");
+                    tracing::info!(name, "connected to a server");
                     self.state.send_replace(State::Connected(session.clone()));
                     let Err(error) =
                         session.monitor_server(&self.destination, &mut warm_up_time).await;
@@ -137,7 +136,7 @@ impl Upstream {
                 _ => State::Disconnected,
             };
             if discriminant(&state) != discriminant(&self.state.send_replace(state)) {
-                tracing::warn!(name, "a {kind} is unreachable: {error:#}");
+                tracing::warn!(name, "a server is unreachable: {error:#}");
             }
             sleep(RECONNECT_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
         }
@@ -259,8 +258,7 @@ impl Session {
     ) -> anyhow::Result<Infallible> {
         let closes =
             self.connections.iter().map(|connection| Box::pin(connection.wait_until_closed()));
-        // A mix serves no read.
-        let needs_warm_up = !server.is_mix && Instant::now() >= *warm_up_time;
+        let needs_warm_up = Instant::now() >= *warm_up_time;
         tokio::select! {
             _ = select_all(closes) => Err(anyhow!("the connection closed")),
             result = self.poll_key(server) => result,

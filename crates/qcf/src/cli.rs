@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::anyhow;
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser, error::ContextKind};
 use serde_json::json;
 
 use crate::{
@@ -24,6 +24,9 @@ Exit codes:
   3  refused: the write will never appear
   4  unknown: the write is in the outbox, and has no receipt yet
   5  the fetch is valid but stale";
+
+/// The command and the options that release 0.3 had for its separate mixes.
+const REMOVED_ARGUMENTS: [&str; 5] = ["mix", "--mix", "--remove-mix", "--mixes", "--probe-mixes"];
 
 /// Reach someone over an anonymity network knowing only an email address.
 #[derive(Parser)]
@@ -84,11 +87,21 @@ fn print_parser_message(error: &clap::Error, json: bool) -> ExitCode {
     let rendered = error.render().to_string();
     let text = rendered.trim_end();
     let result = if error.use_stderr() {
-        let message = text.strip_prefix("error: ").map(str::to_owned);
+        let message = describe_removed_argument(error);
+        let message = message.or_else(|| text.strip_prefix("error: ").map(str::to_owned));
         let message = message.unwrap_or_else(|| format!("a command is required\n\n{text}"));
         Err(CommandError::bad_input(anyhow!(message)))
     } else {
         Ok(Report::new(json!({ "help": text }), text))
     };
     print_result(result, Format::from_json_flag(json))
+}
+
+fn describe_removed_argument(error: &clap::Error) -> Option<String> {
+    let name = error.get(ContextKind::InvalidSubcommand).or(error.get(ContextKind::InvalidArg));
+    let name = name.map(ToString::to_string).filter(|it| REMOVED_ARGUMENTS.contains(&&**it))?;
+    Some(format!(
+        "`{name}` has been removed with the separate mixes, since the servers mix; for a network that \
+         still lists mixes, follow \"Upgrade from 0.3\" in docs/operations.md"
+    ))
 }

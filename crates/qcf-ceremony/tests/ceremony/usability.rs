@@ -4,7 +4,7 @@ use std::fs;
 
 use qcf_ceremony::*;
 use qcf_protocol::{
-    Address, Config, Layout, MixDescriptor, Network, Nonce, Parameters, SlotSettings,
+    Address, Config, Layout, Network, Nonce, Parameters, SlotSettings,
     change::readiness::{MemberState, Readiness, ReadinessSubject},
     codec,
     constants::MAX_CHANGE_SIZE,
@@ -16,30 +16,6 @@ use crate::{fixture::*, reshare::run_reshare};
 fn propose_parameters(network: &Network, parameters: Parameters) -> Result<ChangeFile, Error> {
     let expiry_ms = compute_expiry_ms(DEFAULT_PROPOSAL_LIFETIME);
     ChangeFile::propose(network, expiry_ms, parameters, None, Vec::new())
-}
-
-#[test]
-fn mix_with_the_key_of_a_server_is_refused() {
-    let servers = create_servers(4);
-    let identity_key = servers[2].descriptor.descriptor.identity_key;
-    let mixes = vec![MixDescriptor { identity_key, ..create_mixes(1).remove(0) }];
-    let parameters = Parameters::new(2).with_mixes(mixes, SlotSettings::LOCAL);
-    let founding = Founding { parameters: parameters.clone(), ..assemble_founding(&servers) };
-    assert_error(founding.check_usability(), "has the identity key of server server-2");
-    let proposal = propose_parameters(&run_founding(&servers), parameters);
-    assert_error(proposal, "has the identity key of server server-2");
-}
-
-#[test]
-fn pass_limit_without_room_for_sends_is_refused() {
-    let servers = create_servers(4);
-    let validate_limit = |pass_limit_per_s| {
-        let settings = SlotSettings { pass_limit_per_s, ..SlotSettings::LOCAL };
-        let parameters = Parameters::new(11).with_mixes(create_mixes(2), settings);
-        Founding { parameters, ..assemble_founding(&servers) }.check_usability()
-    };
-    assert_error(validate_limit(118), "it must be at least 252");
-    validate_limit(252).unwrap();
 }
 
 #[test]
@@ -60,8 +36,6 @@ fn network_with_the_parameters_of_an_earlier_release_keeps_its_founding_file_and
     };
     propose_edit(|it| it.mixes.truncate(1)).unwrap();
     propose_roster(&network, &servers).unwrap();
-    assert_error(propose_edit(|it| it.pass_limit_per_s -= 1), "it must be at least 252");
-    assert_error(propose_edit(|it| it.cover_per_mailbox_per_hour += 1), "it must be at least");
 
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("founding.toml");

@@ -218,7 +218,7 @@ impl Transaction<'_> {
                 address,
                 note: sent.draft.note,
                 time_ms,
-                is_agreed: status.is_agreed(),
+                is_agreed: status.is_accepted(),
                 status: Some(status),
                 backup_status: self.get_backup_status(&id)?,
             };

@@ -79,17 +79,12 @@ impl Client {
             let read_pending =
                 self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends()));
             let mut awaited = read_pending.await?;
-            let is_backup = |send: &PendingSend| send.id != send.entry_id;
-            awaited.retain(|send| match is_backup(send) {
-                _ if send.status.is_agreed() => {
-                    send.status.get_pending_receipt().is_some_and(PendingReceipt::has_short_slot)
-                }
-                true => send.status.is_accepted() && ids.contains(&send.entry_id),
+            awaited.retain(|send| match &send.status {
+                SendStatus::Accepted(pending) => pending.has_short_slot(),
                 // The network may have stored an upload that it has not acknowledged.
-                false => unconfirmed.iter().any(|entry| entry.get_id() == send.id),
+                _ => unconfirmed.iter().any(|entry| entry.get_id() == send.id),
             });
-            let has_backup =
-                |send: &&PendingSend| is_backup(send) || send.status.has_pending_backup();
+            let has_backup = |send: &&PendingSend| send.status.has_pending_backup();
             let is_accepted =
                 |id: &mut Digest| awaited.iter().filter(has_backup).any(|it| it.entry_id == *id);
             let accepted_ids = Vec::from_iter(ids.extract_if(.., is_accepted));
@@ -163,7 +158,8 @@ impl Client {
                 }
             }
         }
-        uploads.retain(|it| it.get_status() != BackupStatus::Agreed || it.pending.has_short_slot());
+        uploads
+            .retain(|it| it.get_status() != BackupStatus::Accepted || it.pending.has_short_slot());
         join_all(uploads.into_iter().map(BackupUpload::wait_for_receipt)).await;
         Ok(refusal)
     }
@@ -240,8 +236,7 @@ impl BackupUpload<'_> {
         let report = &self.delivery.report;
         match report.outcome {
             Outcome::Saved(_) => BackupStatus::Saved,
-            Outcome::Unknown(_) if report.acceptance_signers.is_some() => BackupStatus::Agreed,
-            Outcome::Unknown(_) if self.is_accepted() => BackupStatus::Accepted,
+            Outcome::Unknown(_) if report.acceptance_signers.is_some() => BackupStatus::Accepted,
             _ => BackupStatus::Missing,
         }
     }

@@ -21,10 +21,8 @@ pub enum BackupStatus {
     /// The network has acknowledged no backup, or will give no receipt. Unless its send is still
     /// running, call [`Client::back_up_requests`](crate::Client::back_up_requests).
     Missing,
-    /// A separate mix has it on disk. Its receipt is collected like that of a request.
-    Accepted,
     /// A quorum of servers has accepted it. A restore finds it once they have delivered its slot.
-    Agreed,
+    Accepted,
     Saved,
 }
 
@@ -62,7 +60,7 @@ impl Entry for PendingBackup {
 impl BackupStatus {
     /// Returns whether a quorum of servers has the backup, so that a wipe cannot lose it.
     pub fn is_agreed(self) -> bool {
-        matches!(self, Self::Agreed | Self::Saved)
+        matches!(self, Self::Accepted | Self::Saved)
     }
 }
 
@@ -136,7 +134,7 @@ impl Transaction<'_> {
         };
         let describe_damage = || ProfileErrorKind::Damaged(format!("request {id} has no period"));
         let mut backup = backup.ok_or_else(describe_damage)?;
-        backup.is_accepted = entry.is_some_and(|entry| entry.status.is_agreed())
+        backup.is_accepted = entry.is_some_and(|entry| entry.status.is_accepted())
             || self.get::<AcceptedRequest>(id)?.is_some();
         Ok(Some((backup_key, backup)))
     }
@@ -178,9 +176,7 @@ impl Transaction<'_> {
         let own_status = own_status.filter(SendStatus::has_pending_backup);
         let backups = self.list_pending_backups(id)?.into_iter();
         let statuses = Vec::from_iter(backups.map(|backup| backup.status).chain(own_status));
-        Ok(Some(if statuses.iter().any(SendStatus::is_agreed) {
-            BackupStatus::Agreed
-        } else if statuses.iter().any(SendStatus::is_accepted) {
+        Ok(Some(if statuses.iter().any(SendStatus::is_accepted) {
             BackupStatus::Accepted
         } else {
             BackupStatus::Missing
@@ -199,7 +195,7 @@ impl Transaction<'_> {
     fn list_unconfirmed_requests(&self) -> StorageResult<Vec<OutboxEntry>> {
         let mut entries = Vec::new();
         for entry in self.list::<OutboxEntry>()? {
-            if entry.status.is_agreed() {
+            if entry.status.is_accepted() {
                 continue;
             }
             if entry.status.get_pending_receipt().is_some()

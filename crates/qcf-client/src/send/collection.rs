@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{
-    OutboxEntry, PendingReceipt, SendStatus,
+    OutboxEntry, SendStatus,
     outbox::PendingSend,
     status::SendEvent,
     turn::{Turn, TurnResult},
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Client, Error, FetchReport, Profile, ProfileError,
     core::{MAX_CALL_DURATION, SharedManifests, TimeoutError, UnknownCause},
-    profile::{Entry, StorageResult, Transaction},
+    profile::{StorageResult, Transaction},
     read::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
 };
 
@@ -37,34 +37,6 @@ const SLOW_MANIFEST_TIME: Duration = Duration::from_secs(10);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a watch waits after it got no fresh checkpoint, or could not write the profile.
 pub(super) const OUTAGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
-/// Syncs and watches ask this often once a slot's answers are overdue. An entry that withholds them
-/// could otherwise make its senders ask for days, which marks them on every connection that they use.
-const MAX_OVERDUE_REQUEST_COUNT: u8 = 3;
-
-/// Counts those requests for the receipt of record `id`.
-#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(super) struct OverdueRequests {
-    id: Digest,
-    count: u8,
-}
-
-impl Entry for OverdueRequests {
-    const TABLE: &'static str = "overdue_requests";
-    type Key = Digest;
-
-    fn get_key(&self) -> Digest {
-        self.id
-    }
-}
-
-/// A record that awaits its receipt, with the reasons for which a [`Caller`] skips it.
-struct PendingCollection {
-    send: PendingSend,
-    /// It has had [`MAX_OVERDUE_REQUEST_COUNT`] overdue requests.
-    is_exhausted: bool,
-    /// Its own send is still running.
-    is_attended: bool,
-}
 
 /// What the turns of one call have done.
 #[derive(Default)]
@@ -82,20 +54,8 @@ struct Round {
 pub(super) enum Caller {
     Outbox,
     Watch,
-    /// It asks no mix without a fresh checkpoint: an entry holds each request for an unanswered slot,
-    /// which would exceed a sync's timeout.
+    /// It asks for no manifest without a fresh checkpoint.
     Sync,
-}
-
-impl Caller {
-    fn select_sends(self, collections: &[PendingCollection]) -> Vec<PendingSend> {
-        let is_selected = |collection: &&PendingCollection| match self {
-            Self::Outbox => true,
-            Self::Sync => !collection.is_exhausted,
-            Self::Watch => !collection.is_exhausted && !collection.is_attended,
-        };
-        collections.iter().filter(is_selected).map(|collection| collection.send.clone()).collect()
-    }
 }
 
 impl Client {
@@ -260,16 +220,8 @@ impl Client {
                     if is_link_slow { 0 } else { turns.len().min(connection_count) - 1 };
                 let timeout = round_timeout * round_count as u32
                     + COLLECTION_TRANSFER_TIME * other_count as u32;
-                let has_manifest = turns.iter().any(|turn| {
-                    turn.send.status.get_pending_receipt().is_some_and(PendingReceipt::has_manifest)
-                });
-                let manifest_time = SLOW_MANIFEST_TIME * u32::from(is_link_slow && has_manifest);
+                let manifest_time = SLOW_MANIFEST_TIME * u32::from(is_link_slow);
                 deadline = deadline.min(Instant::now() + timeout + manifest_time);
-            }
-            if let Ok(checkpoint) = &checkpoint
-                && caller != Caller::Outbox
-            {
-                self.count_overdue_requests(&turns, checkpoint.estimate_time_ms()).await?;
             }
             let (checkpoint, connections) =
                 (checkpoint.as_ref().ok(), Semaphore::new(connection_count));
@@ -283,28 +235,6 @@ impl Client {
             Ok(Round { results, events, link_failure: None })
         };
         self.store_transitions_during(Box::pin(run_all)).await
-    }
-
-    /// Counts before any request, so that one which is cancelled at a hanging entry counts too.
-    async fn count_overdue_requests(&self, turns: &[Turn], time_ms: u64) -> Result<(), Error> {
-        let is_overdue = |entry: &&PendingSend| {
-            let pending = entry.status.get_pending_receipt();
-            pending.is_some_and(|it| it.is_overdue(self.core.get_network().get_schedule(), time_ms))
-        };
-        let ids =
-            Vec::from_iter(turns.iter().map(|it| &it.send).filter(is_overdue).map(|it| it.id));
-        if ids.is_empty() {
-            return Ok(());
-        }
-        let add_requests = move |transaction: &Transaction| {
-            let pending_ids = transaction.list_pending_sends()?.into_iter().map(|send| send.id);
-            for id in pending_ids.filter(|id| ids.contains(id)) {
-                let count = transaction.get_overdue_request_count(&id)?.saturating_add(1);
-                transaction.put(&OverdueRequests { id, count })?;
-            }
-            Ok(())
-        };
-        Ok(self.profile.run_blocking(move |profile| profile.write(add_requests)).await?)
     }
 }
 
@@ -330,22 +260,13 @@ impl Transaction<'_> {
     }
 
     fn list_collectable_sends(&self, caller: Caller) -> StorageResult<Vec<PendingSend>> {
-        Ok(caller.select_sends(&self.list_collections(caller)?))
-    }
-
-    /// Reads only the rows that `caller` selects by, so that damage to others does not fail it.
-    fn list_collections(&self, caller: Caller) -> StorageResult<Vec<PendingCollection>> {
-        let load_collection = |send: PendingSend| {
-            let is_exhausted = caller != Caller::Outbox
-                && self.get_overdue_request_count(&send.id)? >= MAX_OVERDUE_REQUEST_COUNT;
-            let is_attended =
-                caller == Caller::Watch && self.has_running_attempt(&send.entry_id)?;
-            Ok(PendingCollection { send, is_exhausted, is_attended })
-        };
-        self.list_pending_sends()?.into_iter().map(load_collection).collect()
-    }
-
-    fn get_overdue_request_count(&self, id: &Digest) -> StorageResult<u8> {
-        Ok(self.get::<OverdueRequests>(id)?.map_or(0, |requests| requests.count))
+        let mut sends = Vec::new();
+        for send in self.list_pending_sends()? {
+            // A watch leaves a receipt to the send that still waits for it.
+            if caller != Caller::Watch || !self.has_running_attempt(&send.entry_id)? {
+                sends.push(send);
+            }
+        }
+        Ok(sends)
     }
 }

@@ -1,4 +1,4 @@
-//! One call that sends a claimed draft: its transactions and cancellation, around the steps of a path.
+//! One call that sends a claimed draft: its transactions and cancellation, around its steps on the wire.
 
 use std::{
     io,
@@ -215,7 +215,6 @@ impl<'a> Delivery<'a> {
                 id,
                 receipt_due_ms: pending.due_ms,
                 time_until_due,
-                is_agreed: self.report.acceptance_signers.is_some(),
             });
         }
         self.options.report_upload_end();
@@ -309,7 +308,7 @@ impl<'a> Delivery<'a> {
         id: Digest,
         prepared: &PreparedSend,
     ) -> Result<PendingReceipt, UploadError> {
-        let PreparedSend { checkpoint, envelope, pending, padding_start, .. } = prepared;
+        let PreparedSend { checkpoint, pending, padding_start, .. } = prepared;
         self.options.report_progress(SendProgress::Uploading { id });
         // An interruption drops `operation`, so its traffic so far is reported first.
         let earlier_traffic = self.report.traffic.clone();
@@ -317,7 +316,7 @@ impl<'a> Delivery<'a> {
         // The instant changes if the device sleeps.
         let get_deadline = || checkpoint.to_instant(pending.get_upload_deadline_ms());
         pad_commit(pending, *padding_start, get_deadline()).await;
-        let result = pending.upload_envelope(&operation, envelope, get_deadline()).await;
+        let result = pending.upload_envelope(&operation, get_deadline()).await;
         self.report.traffic = earlier_traffic;
         self.report.traffic += operation.get_traffic();
         drop(operation);
@@ -354,7 +353,7 @@ impl<'a> Delivery<'a> {
     fn report_acceptance(&mut self, accepted: &PendingReceipt) {
         self.report.acceptance_signers = accepted.list_signers();
         if accepted.has_backup() {
-            self.report.backup_status = Some(BackupStatus::Agreed);
+            self.report.backup_status = Some(BackupStatus::Accepted);
         }
         self.report.is_accepted = self.report.backup_status != Some(BackupStatus::Missing);
     }

@@ -7,9 +7,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{
-    Draft, DraftStatus, OutboxEntry, PendingReceipt, SendStatus, SentDraft, status::SendEvent,
-};
+use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft, status::SendEvent};
 use crate::{
     Client, Error, InputError, Profile, ProfileError,
     core::{MAX_CALL_DURATION, Outcome},
@@ -23,7 +21,7 @@ pub enum SearchResult {
     Resolved,
     /// The receipt is not due yet, so the mailbox was not read.
     NotDue,
-    /// The servers mix, and the manifest of the record's batch will tell, so the mailbox was not read.
+    /// The manifest of the record's batch will tell, so the mailbox was not read.
     NotNeeded,
     /// The mailbox lacks the record, which may still arrive until this agreed time, in Unix milliseconds.
     NotExpired { expiry_ms: u64 },
@@ -111,7 +109,7 @@ impl Client {
             Some(Outcome::Unresolvable)
         } else if entry.status.get_pending_receipt().is_some_and(|it| time_ms < it.due_ms) {
             return Ok(SearchResult::NotDue);
-        } else if entry.status.get_pending_receipt().is_some_and(PendingReceipt::has_manifest) {
+        } else if entry.status.awaits_manifest() {
             // Such a record may be appended after its expiry, so no log shows that it never will be.
             return Ok(SearchResult::NotNeeded);
         } else if Instant::now() < deadline {
@@ -120,7 +118,7 @@ impl Client {
         } else {
             None
         };
-        // An entry mix may hold a receipt for longer than the servers hold a short period.
+        // Only the collection of its manifest ends a pending send.
         let is_deleted = matches!(outcome, Some(Outcome::Unresolvable));
         let event = outcome.as_ref().and_then(SendEvent::from_outcome);
         if let Some(event) = event.filter(|_| !is_deleted || entry.status == SendStatus::Unknown) {

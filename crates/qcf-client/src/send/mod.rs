@@ -45,7 +45,7 @@ pub use self::{
     privacy::PrivacyWarning,
     progress::{SendOptions, SendProgress},
     records::{Note, RecordBuilder},
-    status::{EncodedEnvelope, PendingReceipt, SendStatus},
+    status::{PendingReceipt, SendStatus},
 };
 pub(crate) use self::{drafts::SentDraft, note_size::format_characters};
 use crate::{
@@ -79,7 +79,7 @@ pub struct SendReport {
     /// does not make the record saved.
     pub is_accepted: bool,
     /// The indexes of the servers that signed the envelope's acceptance. They deliver the record with
-    /// no further step by its sender. `None` before that, and on a network with separate mixes.
+    /// no further step by its sender. `None` before that.
     pub acceptance_signers: Option<Vec<ServerIndex>>,
     /// Whether a quorum of servers has the request's backup. `None` for a record that gets none: a reply,
     /// a named request, or any of a profile without a codename.

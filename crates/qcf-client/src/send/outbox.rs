@@ -7,8 +7,7 @@ use qcf_protocol::{
 };
 
 use super::{
-    SendStatus, backup_status::PendingBackup, collection::OverdueRequests,
-    log_search::OutcomeSearch, status::SendEvent,
+    SendStatus, backup_status::PendingBackup, log_search::OutcomeSearch, status::SendEvent,
 };
 use crate::{
     Client, Profile, ProfileError,
@@ -54,6 +53,22 @@ pub(super) struct RecordCount {
 struct StoredProgress {
     id: Digest,
     progress: ManifestProgress,
+}
+
+/// How often releases 0.2 and 0.3 asked a mix for the late receipt of record `id`. It is only deleted.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct OverdueRequests {
+    id: Digest,
+    count: u8,
+}
+
+impl Entry for OverdueRequests {
+    const TABLE: &'static str = "overdue_requests";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
 }
 
 impl Entry for RecordCount {
@@ -151,6 +166,16 @@ impl Profile {
     /// Returns the number of records of the note of outbox entry `id`, without its backup.
     pub fn get_record_count(&self, id: &Digest) -> Result<usize, ProfileError> {
         self.read(|it| Ok(it.get::<RecordCount>(id)?.map_or(1, |row| row.count.into())))
+    }
+
+    /// Makes outbox entry `id` one that an earlier release has sent and got no receipt for.
+    #[cfg(any(test, feature = "testing"))]
+    pub fn forget_outcome(&self, id: &Digest) -> Result<(), ProfileError> {
+        self.write(|transaction| {
+            let entry = transaction.get(id)?.expect("the outbox has the entry");
+            transaction.put(&PendingId(*id))?;
+            transaction.put(&OutboxEntry { status: SendStatus::Unknown, ..entry })
+        })
     }
 }
 
@@ -289,6 +314,8 @@ impl Transaction<'_> {
         for PendingBackup { id, request_id, status } in self.list()? {
             sends.push(PendingSend { id, entry_id: request_id, status });
         }
+        // Releases 0.2 and 0.3 have these rows for sends whose status is now unknown.
+        sends.retain(|send| send.status.awaits_manifest());
         Ok(sends)
     }
 

@@ -33,9 +33,9 @@ pub enum SendProgress {
     Working { percent: u8 },
     /// The note is in the outbox entry `id`, and may have left the device.
     Uploading { id: Digest },
-    /// The network has the envelope on disk, and that of its backup, so the app may quit. The record is
-    /// not saved yet. `is_agreed` says that a quorum of servers has signed that, and not one separate mix.
-    Accepted { id: Digest, receipt_due_ms: u64, time_until_due: Duration, is_agreed: bool },
+    /// A quorum of servers has accepted the envelope, and that of its backup, so the app may quit. The record is
+    /// not saved yet.
+    Accepted { id: Digest, receipt_due_ms: u64, time_until_due: Duration },
 }
 
 impl SendOptions {
@@ -87,11 +87,8 @@ impl fmt::Display for SendProgress {
             Self::Uploading { .. } => {
                 formatter.write_str("waiting for the network to accept the note")
             }
-            Self::Accepted { time_until_due, is_agreed, .. } => {
-                formatter.write_str(match is_agreed {
-                    true => "accepted, so you are done; the delivery takes about ",
-                    false => "accepted, and not saved yet; the receipt takes about ",
-                })?;
+            Self::Accepted { time_until_due, .. } => {
+                formatter.write_str("accepted, so you are done; the delivery takes about ")?;
                 match time_until_due.as_secs() + 1 {
                     seconds @ ..90 => write!(formatter, "{seconds} s"),
                     seconds => write!(formatter, "{} minutes", seconds.div_ceil(60)),

@@ -4,8 +4,7 @@ use std::fmt;
 
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Address, Digest, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Slot,
-    Submission,
+    Address, Digest, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Submission,
     backup::{BackupKey, RequestBackup},
     constants::{MAX_NOTE_SIZE, SLOT_LIFETIME_MS},
     mixing::MixingSlot,
@@ -63,12 +62,7 @@ pub struct RecordBuilder<'a> {
 }
 
 impl<'a> RecordBuilder<'a> {
-    pub fn new(network: &'a Network, slot: &Slot) -> Self {
-        let release_deadline_ms = slot.get_release_deadline_ms(network.get_schedule());
-        Self { network, period: slot.period, expiry_s: slot.expiry_s, release_deadline_ms }
-    }
-
-    pub fn for_mixing_slot(network: &'a Network, slot: &MixingSlot) -> Self {
+    pub fn new(network: &'a Network, slot: &MixingSlot) -> Self {
         let release_deadline_ms = slot.end_ms + SLOT_LIFETIME_MS;
         Self { network, period: slot.period, expiry_s: slot.expiry_s, release_deadline_ms }
     }

@@ -1,6 +1,4 @@
 //! The state of a sent record, and the form in which the profile stores it.
-//!
-//! No type of a send path appears here, so a path can change or go without a migration.
 
 use std::{fmt, io, ops::Range};
 
@@ -10,13 +8,16 @@ use qcf_protocol::{ReceiptProof, SavedProof, mixing::ManifestProgress};
 use super::BackupStatus;
 use crate::core::Outcome;
 
-/// A slot number, and the ciphertext for that slot's entry mix.
-pub(super) const MIX_ENVELOPE_SIZE: usize = 8 + 476;
+/// The size of what releases 0.2 and 0.3 stored for a send through their separate mixes: its slot, its due
+/// time and the secrets of its receipt.
+const MIX_RECEIPT_SIZE: usize = 116 + 8 + 400;
+/// And until its acknowledgement: a slot number and the envelope.
+const MIX_ENVELOPE_SIZE: usize = 8 + 476;
 
 /// The state of a record. It goes from `Uploading` through `Accepted` to a [final](Self::is_final) one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SendStatus {
-    /// An earlier release sent the record without mixes, and got no receipt.
+    /// An earlier release sent the record, and got no receipt.
     /// [`Client::search_unknown_records`](crate::Client::search_unknown_records) tells the outcome.
     Unknown,
     /// The proof verified before it was stored.
@@ -28,8 +29,8 @@ pub enum SendStatus {
     /// the record's period is retained.
     Unresolvable,
     /// The envelope may have left the device, and the network has not acknowledged it.
-    Uploading(Box<PendingReceipt>, EncodedEnvelope),
-    /// A quorum of servers, or the entry mix, has acknowledged the envelope. The record is not saved yet. Its sender may go
+    Uploading(Box<PendingReceipt>),
+    /// A quorum of servers has accepted the envelope. The record is not saved yet. Its sender may go
     /// offline unless [`Profile::get_backup_status`](crate::Profile::get_backup_status) says that its
     /// backup is missing.
     Accepted(Box<PendingReceipt>),
@@ -46,19 +47,7 @@ pub enum SendStatus {
 pub struct PendingReceipt {
     /// The agreed time of the first request for it, in Unix milliseconds.
     pub due_ms: u64,
-    pub(super) state: PathState,
-}
-
-/// The bytes that every upload of one envelope repeats. Only its path decodes them. They are empty
-/// for a path that needs the envelope after its upload too, and so has it in its `PathState`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EncodedEnvelope(pub(super) Vec<u8>);
-
-/// The part of a [`PendingReceipt`] that only the envelope's path uses.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum PathState {
-    Mix(MixSlot, Box<MixSecrets>),
-    Servers(ServerState),
+    pub(super) state: ServerState,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,43 +63,16 @@ pub(super) struct ServerState {
     pub submission: Vec<u8>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct MixSlot {
-    number: u64,
-    start_ms: u64,
-    end_ms: u64,
-    period: u32,
-    expiry_s: u32,
-    entry_key: [u8; 32],
-    exit_key: [u8; 32],
-    record_difficulty: u32,
-    pass_limit: u64,
-    cover_per_mailbox_per_hour: u32,
-    mailbox_count: u32,
-}
-
-/// What requests and opens the answer of the mixes.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct MixSecrets {
-    ticket: [u8; 32],
-    answer_secret: [u8; 32],
-    period: u32,
-    mailbox: u32,
-    record: [u8; 328],
-}
-
-/// The slot, [`PendingReceipt::due_ms`] and the secrets.
-pub(super) type StoredMixReceipt = (MixSlot, u64, Box<MixSecrets>);
-
-/// The stored form of [`SendStatus`]. Never change or reorder a variant: a new path appends its own.
+/// The stored form of [`SendStatus`]. Never change or reorder a variant.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredStatus {
     Unknown,
     Saved(Box<ReceiptProof>),
     Refused,
     Unresolvable,
-    MixUploading(Box<StoredMixReceipt>, Box<[u8; MIX_ENVELOPE_SIZE]>),
-    MixAccepted(Box<StoredMixReceipt>),
+    /// These two are only read. No mix is left to ask, so they are [`SendStatus::Unknown`].
+    MixUploading(Box<[u8; MIX_RECEIPT_SIZE + MIX_ENVELOPE_SIZE]>),
+    MixAccepted(Box<[u8; MIX_RECEIPT_SIZE]>),
     /// Each with [`PendingReceipt::due_ms`].
     ServersUploading(u64, ServerState),
     ServersAccepted(u64, ServerState),
@@ -150,17 +112,9 @@ impl SendStatus {
         matches!(self, Self::Saved(_) | Self::Refused | Self::Incomplete)
     }
 
-    /// Returns whether the network holds the envelope or the record.
+    /// Returns whether a quorum of servers has the record, and so needs no further step by its sender.
     pub fn is_accepted(&self) -> bool {
         matches!(self, Self::Accepted(_) | Self::AcceptedWithoutReceipt | Self::Saved(_))
-    }
-
-    /// Returns whether a quorum of servers has the record, and so needs no further step by its sender.
-    pub fn is_agreed(&self) -> bool {
-        match self {
-            Self::Accepted(pending) => pending.has_manifest(),
-            status => matches!(status, Self::AcceptedWithoutReceipt | Self::Saved(_)),
-        }
     }
 
     /// Returns whether the record is saved, or the network holds it and the backup that it needs.
@@ -173,14 +127,14 @@ impl SendStatus {
 
     pub fn get_pending_receipt(&self) -> Option<&PendingReceipt> {
         match self {
-            Self::Uploading(pending, _) | Self::Accepted(pending) => Some(pending),
+            Self::Uploading(pending) | Self::Accepted(pending) => Some(pending),
             _ => None,
         }
     }
 
     /// Returns whether the manifests of its slots will tell its outcome, which no search does sooner.
     pub fn awaits_manifest(&self) -> bool {
-        self.get_pending_receipt().is_some_and(PendingReceipt::has_manifest)
+        self.get_pending_receipt().is_some()
     }
 
     /// Returns whether the record awaits its receipt in one submission with its backup.
@@ -201,7 +155,7 @@ impl SendStatus {
             {
                 status
             }
-            (status, SendEvent::NoReceipt) if status.is_agreed() => Self::AcceptedWithoutReceipt,
+            (status, SendEvent::NoReceipt) if status.is_accepted() => Self::AcceptedWithoutReceipt,
             (_, SendEvent::NoReceipt) => Unresolvable,
             (_, SendEvent::NotInLog) => Refused,
             // Another call may have asked for the receipt while the original send was suspended.
@@ -227,16 +181,7 @@ impl SendEvent {
 impl PendingReceipt {
     /// Returns the agreed times of the slot of its last envelope, in Unix milliseconds.
     pub fn get_slot_range_ms(&self) -> Range<u64> {
-        match &self.state {
-            PathState::Mix(slot, _) => slot.start_ms..slot.end_ms,
-            PathState::Servers(state) => state.start_ms..state.end_ms,
-        }
-    }
-}
-
-impl From<StoredMixReceipt> for PendingReceipt {
-    fn from((slot, due_ms, secrets): StoredMixReceipt) -> Self {
-        Self { due_ms, state: PathState::Mix(slot, secrets) }
+        self.state.start_ms..self.state.end_ms
     }
 }
 
@@ -252,19 +197,10 @@ impl BorshSerialize for SendStatus {
             Self::Unresolvable => StoredStatus::Unresolvable,
             Self::AcceptedWithoutReceipt => StoredStatus::AcceptedWithoutReceipt,
             Self::Incomplete => StoredStatus::Incomplete,
-            Self::Uploading(pending, envelope) => match pending.state {
-                PathState::Mix(slot, secrets) => StoredStatus::MixUploading(
-                    Box::new((slot, pending.due_ms, secrets)),
-                    borsh::from_slice(&envelope.0)?,
-                ),
-                PathState::Servers(state) => StoredStatus::ServersUploading(pending.due_ms, state),
-            },
-            Self::Accepted(pending) => match pending.state {
-                PathState::Mix(slot, secrets) => {
-                    StoredStatus::MixAccepted(Box::new((slot, pending.due_ms, secrets)))
-                }
-                PathState::Servers(state) => StoredStatus::ServersAccepted(pending.due_ms, state),
-            },
+            Self::Uploading(pending) => {
+                StoredStatus::ServersUploading(pending.due_ms, pending.state)
+            }
+            Self::Accepted(pending) => StoredStatus::ServersAccepted(pending.due_ms, pending.state),
         };
         stored.serialize(writer)
     }
@@ -273,34 +209,22 @@ impl BorshSerialize for SendStatus {
 impl BorshDeserialize for SendStatus {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(match StoredStatus::deserialize_reader(reader)? {
-            StoredStatus::Unknown => Self::Unknown,
+            StoredStatus::Unknown
+            | StoredStatus::MixUploading(_)
+            | StoredStatus::MixAccepted(_) => Self::Unknown,
             StoredStatus::Saved(proof) => Self::Saved(Box::new((*proof).into())),
             StoredStatus::SavedInManifest(proof) => Self::Saved(proof),
             StoredStatus::Refused => Self::Refused,
             StoredStatus::Unresolvable => Self::Unresolvable,
             StoredStatus::AcceptedWithoutReceipt => Self::AcceptedWithoutReceipt,
             StoredStatus::Incomplete => Self::Incomplete,
-            StoredStatus::MixUploading(pending, envelope) => {
-                Self::Uploading(Box::new((*pending).into()), EncodedEnvelope(envelope.to_vec()))
-            }
-            StoredStatus::MixAccepted(pending) => Self::Accepted(Box::new((*pending).into())),
             StoredStatus::ServersUploading(due_ms, state) => {
-                let pending = PendingReceipt { due_ms, state: PathState::Servers(state) };
-                Self::Uploading(Box::new(pending), EncodedEnvelope(Vec::new()))
+                Self::Uploading(Box::new(PendingReceipt { due_ms, state }))
             }
             StoredStatus::ServersAccepted(due_ms, state) => {
-                Self::Accepted(Box::new(PendingReceipt {
-                    due_ms,
-                    state: PathState::Servers(state),
-                }))
+                Self::Accepted(Box::new(PendingReceipt { due_ms, state }))
             }
         })
-    }
-}
-
-impl fmt::Debug for MixSecrets {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("MixSecrets(..)")
     }
 }
 

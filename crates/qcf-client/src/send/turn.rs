@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::{
-    EncodedEnvelope, PendingReceipt, SendStatus,
+    PendingReceipt, SendStatus,
     collection::{Caller, OUTAGE_RETRY_INTERVAL},
     commit_padding::pad_commit,
     outbox::PendingSend,
@@ -22,8 +22,7 @@ use super::{
 use crate::{
     Client, Error,
     core::{
-        FreshCheckpoint, MAX_CALL_DURATION, MixError, Outcome, SharedManifests, UnknownCause,
-        UploadError,
+        FreshCheckpoint, MAX_CALL_DURATION, Outcome, SharedManifests, UnknownCause, UploadError,
     },
     profile::{StorageResult, Transaction},
 };
@@ -91,10 +90,10 @@ impl Client {
         let mut upload = None;
         if let Some(checkpoint) = checkpoint {
             let deadline = checkpoint.to_instant(pending.get_upload_deadline_ms());
-            if let SendStatus::Uploading(_, envelope) = status
+            if let SendStatus::Uploading(_) = status
                 && Instant::now() < deadline
                 && let Err(error) =
-                    upload.insert(self.repeat_upload(turn, pending, envelope, deadline).await?)
+                    upload.insert(self.repeat_upload(turn, pending, deadline).await?)
                 && checkpoint.estimate_time_ms() < pending.get_slot_range_ms().end
             {
                 return Ok(retry_after(error.take().map(Into::into)));
@@ -104,10 +103,10 @@ impl Client {
                 return Ok(TurnResult::RetryAt(due_time, None));
             }
             sleep_until(due_time).await;
-        } else if let SendStatus::Uploading(_, envelope) = status {
+        } else if let SendStatus::Uploading(_) = status {
             // The network rejects it if the slot has closed.
             let deadline = Instant::now() + MAX_CALL_DURATION;
-            upload = Some(self.repeat_upload(turn, pending, envelope, deadline).await?);
+            upload = Some(self.repeat_upload(turn, pending, deadline).await?);
         }
         let (pending, upload_error) = match upload {
             Some(Ok(accepted)) => (accepted, None),
@@ -126,25 +125,20 @@ impl Client {
         })
     }
 
-    /// The inner result is `Ok` if the network has acknowledged `envelope`, and has no error if
+    /// The inner result is `Ok` if the network has accepted the envelope, and has no error if
     /// another call has ended the send or is running it. Tries for one timeout at most.
     async fn repeat_upload(
         &self,
         turn: &Turn,
         pending: &PendingReceipt,
-        envelope: &EncodedEnvelope,
         deadline: Instant,
     ) -> Result<Result<PendingReceipt, Option<UploadError>>, Error> {
         let (PendingSend { id, entry_id, .. }, commit_start) = (turn.send.clone(), Instant::now());
-        let is_unattended = pending.has_manifest() && {
-            let read = self
-                .profile
-                .run_blocking(move |it| it.read(|it| it.has_running_attempt(&entry_id)));
-            !read.await?
-        };
-        if is_unattended {
+        let is_attended =
+            self.profile.run_blocking(move |it| it.read(|it| it.has_running_attempt(&entry_id)));
+        if !is_attended.await? {
             self.profile.run_blocking(move |it| it.defer_upload_repeat(id)).await?;
-        } else if pending.has_manifest() && turn.caller != Caller::Outbox {
+        } else if turn.caller != Caller::Outbox {
             return Ok(Err(None));
         } else {
             // Only a commit keeps the original call from reporting the envelope as never sent.
@@ -155,14 +149,18 @@ impl Client {
             return Ok(Err(None));
         }
         pad_commit(pending, commit_start, deadline).await;
-        let (operation, start) = (self.core.start_operation(), Instant::now());
-        let upload = pending.upload_envelope(&operation, envelope, deadline);
+        let operation = self.core.start_operation();
+        let upload = pending.upload_envelope(&operation, deadline);
         let result = operation
             .run_with_timeout(operation.start_stopwatch(), || operation.get_timeout(), upload)
             .await;
+        let result = result.unwrap_or_else(|| {
+            Err(UploadError {
+                was_sent: true,
+                cause: operation.describe_timeout("an acceptance").into(),
+            })
+        });
         drop(operation);
-        let timeout = UploadError { was_sent: true, cause: MixError::TimedOut(start.elapsed()) };
-        let result = result.unwrap_or(Err(timeout));
         if let Ok(accepted) = &result {
             turn.events.lock().push(SendEvent::Acknowledged(Box::new(accepted.clone())));
         }

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     fetch::{create_simulation, fetch_records},
     pair::Pair,
-    simulated_mixes::MixBehavior,
+    simulated_mixing::MixingBehavior,
     simulation::{Behavior, LIES, ROUND_TRIP, Simulation},
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, list_notes},
 };
@@ -175,7 +175,7 @@ async fn send_without_receipt(simulation: &Arc<Simulation>, source: &User) -> (O
     let answer_one_step = async {
         sleep(STEP_TIMEOUT * 3 / 4).await;
         simulation.set_all(Behavior::Honest);
-        simulation.set_mix_behavior(MixBehavior::WithholdAnswer);
+        simulation.set_mixing_behavior(MixingBehavior::StallBatches);
     };
     let (report, ()) = tokio::join!(source.send(&recipient, &note), answer_one_step);
     (report.unwrap().outcome, start.elapsed())
@@ -183,12 +183,12 @@ async fn send_without_receipt(simulation: &Arc<Simulation>, source: &User) -> (O
 
 #[tokio::test(start_paused = true)]
 async fn send_and_outbox_end_by_their_documented_deadlines() {
-    // The outbox takes one step and one call to the mix. A send takes one step, the wait for its slot
-    // and 20 s.
+    // The outbox takes one step for a checkpoint and one for the manifest. A send takes one step, the wait
+    // for its slot and 2 minutes.
     for (link_delay, timeout_s, deadline_s) in
-        [(Duration::ZERO, 12 + 1, 12 + 2 + 20), (SLOWEST_ROUND_TRIP, 72 + 19, 147)]
+        [(Duration::ZERO, 12 + 12, 12 + 5 + 120), (SLOWEST_ROUND_TRIP, 72 + 72, 147 + 100)]
     {
-        let simulation = Simulation::with_mixes(4, 4, 1);
+        let simulation = Simulation::new(4);
         simulation.lock().link_delay = link_delay;
         let source = User::new(&simulation);
         let (outcome, elapsed) = send_without_receipt(&simulation, &source).await;
@@ -200,8 +200,8 @@ async fn send_and_outbox_end_by_their_documented_deadlines() {
         assert!(!source.resolve_outbox().await.unwrap()[0].status.is_final());
         assert!(start.elapsed() <= Duration::from_secs(timeout_s), "{:?}", start.elapsed());
 
-        // The mix has the receipt, so no server is needed.
-        simulation.set_mix_behavior(MixBehavior::Honest);
+        simulation.set_all(Behavior::Honest);
+        simulation.set_mixing_behavior(MixingBehavior::Honest);
         assert!(matches!(source.resolve_outbox().await.unwrap()[0].status, SendStatus::Saved(_)));
     }
 }

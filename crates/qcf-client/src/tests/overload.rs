@@ -10,11 +10,7 @@ use super::{
     fetch::{create_simulation, fetch_records},
     simulation::{Behavior, COMMIT_TIME, ROUND_TRIP},
 };
-use crate::{
-    Freshness, Timing,
-    core::{MixError, Refusal},
-    transport::{ErrorKind, TransportError},
-};
+use crate::{Freshness, Timing, core::Refusal};
 
 #[tokio::test(start_paused = true)]
 async fn refused_operations_make_few_calls_and_end_in_time() {
@@ -117,7 +113,6 @@ async fn overloaded_relays_are_not_described_as_a_fault_of_the_device() {
         simulation.create_core().start_operation().get_fresh_checkpoint().await.unwrap_err();
     let text = crate::explanation::describe_outage(&error);
     assert!(text.contains("overloaded"), "{text}");
-    let error = TransportError { kind: ErrorKind::RelayOverloaded, was_sent: false };
-    let refusal = Refusal::NotUploaded(MixError::Transport(error));
+    let refusal = Refusal::NotUploaded(error.into());
     assert_eq!(crate::explanation::describe_refusal(&refusal), text);
 }

@@ -151,7 +151,7 @@ fn craft_record(
     index: usize,
 ) -> Result<(LogId, Record)> {
     let note = Note::new(index.to_string())?;
-    let builder = RecordBuilder::for_mixing_slot(network, slot);
+    let builder = RecordBuilder::new(network, slot);
     let (request, _) = builder.create_request(target, &note);
     let Credential { certificate, device_key, .. } = attacker;
     let submission = match index % KIND_COUNT {

@@ -15,7 +15,7 @@ use crate::{
 
 /// docs/sending.md: the first request comes within 13% of a slot, and the next 6% later.
 const COLLECTION_DELAY_SLOT_PERCENT: i64 = 19;
-/// docs/mixes.md: an exit takes no batch in the last third of its lifetime, and this long at most.
+/// In release 0.3, an exit takes no batch in the last third of its lifetime, and this long at most.
 const MAX_BATCH_MARGIN_US: i64 = 300_000_000;
 
 pub fn check_outcomes(evidence: &Evidence) -> Findings {

@@ -26,7 +26,7 @@ const MIN_OPERATION_COUNT: usize = 10;
 const SINGLE_CLIENT_LIMIT_FACTOR: i64 = 2;
 /// docs/client.md: the timeout of the search for an offer, in which it passes over a stopped mix.
 const OFFER_TIMEOUT_US: i64 = 12_000_000;
-/// docs/mixes.md: it also asks again for a twentieth of each of two slots, and this long at most.
+/// In release 0.3, it also asks again for a twentieth of each of two slots, and this long at most.
 const MAX_OFFER_RETRY_US: i64 = 7_000_000;
 
 pub fn check_stalls(evidence: &Evidence, findings: &mut Findings) {

@@ -104,6 +104,13 @@ impl Operation {
 
     /// Returns terms with a key. The first one of a network, or of a roster, takes a few seconds.
     async fn wait_for_keys(&self) -> Result<FreshTerms, Refusal> {
+        // The client's network file may be older than the change that made the servers mix.
+        if !self.get_network().get_config().parameters.has_server_mixing {
+            let checkpoint = self.get_fresh_checkpoint().await.map_err(Refusal::NeverSent)?;
+            if !checkpoint.get_network().get_config().parameters.has_server_mixing {
+                return Err(Refusal::NoOffer(OfferError::NoMix));
+            }
+        }
         let (stopwatch, mut backoff) = (self.start_stopwatch(), create_retry_backoff(self));
         loop {
             let terms = self.get_send_terms().await.map_err(Refusal::NeverSent)?;

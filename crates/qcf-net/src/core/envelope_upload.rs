@@ -1,10 +1,9 @@
-//! A sender's calls to servers that mix: for the terms of a send, and for the acceptance of her envelopes.
+//! A sender's calls to the servers: for the terms of a send, and for the acceptance of her envelopes.
 
 use std::time::Duration;
 
 use qcf_protocol::{
     Nonce, Request, Response, ServerIndex,
-    envelope::MixRejection,
     mixing::{
         MixingRequest, MixingResponse, SentSubmission, SlotKey, VerifiedSendTerms, WorkBeacon,
     },
@@ -13,11 +12,12 @@ use rand::RngExt;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
-    Fault, FreshCheckpoint, MixError, Operation, RoundTrips, TimeoutError, UploadError,
-    device_sleep::SleepMeter, hedge::COMMIT_DELAY, mix::UPLOAD_LEAD, picker::create_retry_backoff,
-    submit::Attempts,
+    Fault, FreshCheckpoint, Operation, RoundTrips, SendFailure, TimeoutError, UploadError,
+    device_sleep::SleepMeter, hedge::COMMIT_DELAY, picker::create_retry_backoff, submit::Attempts,
 };
 
+/// Covers the age of a checkpoint at its arrival, and an upload's way to a server.
+const UPLOAD_LEAD: RoundTrips = RoundTrips(10);
 /// A slot must stay open for this long after the upload starts: three hedge rounds or a leader's crash,
 /// and a block. An envelope that has left and misses its slot is refused, and costs the user a new send.
 const MIN_SLOT_LEAD: RoundTrips = RoundTrips(30);
@@ -89,7 +89,7 @@ impl Operation {
 
     /// Repeats `sent` until a quorum has accepted it, and returns it with that acceptance. No attempt
     /// starts after `deadline`. If no time is left for the first one, the error is
-    /// [`MixRejection::Closed`] with nothing sent.
+    /// [`SendFailure::SlotClosed`] with nothing sent.
     pub async fn submit_envelopes(
         &self,
         sent: &SentSubmission,
@@ -107,12 +107,12 @@ impl Operation {
             if Instant::now() + lead >= get_deadline() {
                 return Err(UploadError {
                     was_sent,
-                    cause: cause.unwrap_or(MixRejection::Closed.into()),
+                    cause: cause.unwrap_or(SendFailure::SlotClosed),
                 });
             }
             cause = match self.request_acceptance(sent, &attempts).await {
                 Ok(accepted) => return Ok(accepted),
-                Err(cause @ MixError::Rejected(_)) => {
+                Err(cause @ SendFailure::SlotClosed) => {
                     return Err(UploadError { was_sent: true, cause });
                 }
                 Err(cause) => Some(cause),
@@ -121,13 +121,13 @@ impl Operation {
         }
     }
 
-    /// Tries for one timeout. The error is [`MixRejection::Closed`] once more servers than can lie have
+    /// Tries for one timeout. The error is [`SendFailure::SlotClosed`] once more servers than can lie have
     /// said so. That proves nothing, because an honest server may lag or have deleted the envelope.
     pub(super) async fn request_acceptance(
         &self,
         sent: &SentSubmission,
         attempts: &Attempts,
-    ) -> Result<SentSubmission, MixError> {
+    ) -> Result<SentSubmission, SendFailure> {
         let request =
             &Request::Mixing(Box::new(MixingRequest::Submit(sent.get_submission().clone())));
         let attempt = |server| async move {
@@ -141,7 +141,7 @@ impl Operation {
             Ok(Some(sent.with_acceptance(&self.get_network(), acceptance, checkpoint)?))
         };
         let result = self.run_hedged("an acceptance", COMMIT_DELAY, attempt).await;
-        result.map_err(MixError::from_timeout)?.1.ok_or(MixRejection::Closed.into())
+        result?.1.ok_or(SendFailure::SlotClosed)
     }
 
     async fn request_terms(&self, server: ServerIndex) -> Result<FreshTerms, Fault> {

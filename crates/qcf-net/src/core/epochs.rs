@@ -57,7 +57,7 @@ impl Operation {
         Ok(self.core.0.certificates.verify(&self.get_network(), checkpoint)?)
     }
 
-    /// Gets the transitions up to `epoch`, which a mix says has started. A relay learns of an epoch a
+    /// Gets the transitions up to `epoch`, which may have started. A relay learns of an epoch a
     /// moment after the servers, so it is asked twice.
     pub(super) async fn follow_claimed_epoch(&self, epoch: u64) -> Result<(), ErrorKind> {
         if self.download_transitions(epoch, 1).await.is_err() {

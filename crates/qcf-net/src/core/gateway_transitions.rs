@@ -20,7 +20,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 impl Core {
     /// Adopts the first valid transitions that some random gateways return.
     ///
-    /// It ignores the proxy and shows the servers this host's address, so only servers and mixes call it.
+    /// It ignores the proxy and shows the servers this host's address, so only servers call it.
     pub async fn fetch_transitions_from_gateways(&self) {
         let network = self.get_network();
         let config = network.get_config();

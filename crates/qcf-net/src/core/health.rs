@@ -12,9 +12,7 @@ use qcf_protocol::{
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
-use super::{
-    Core, Fault, LastFault, MixHealth, Operation, TimeoutError, solve_work, timing::MAX_LINK_TIME,
-};
+use super::{Core, Fault, LastFault, Operation, TimeoutError, solve_work, timing::MAX_LINK_TIME};
 use crate::transport::RelayHealth;
 
 /// The result of [`Core::check_health`].
@@ -33,8 +31,6 @@ pub struct NetworkHealth {
     /// It is an upper bound, because a lying server can answer a probe correctly.
     pub tolerated_failures: Option<usize>,
     pub servers: Vec<ServerHealth>,
-    /// The listed mixes, and then the draining ones.
-    pub mixes: Vec<MixHealth>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -75,7 +71,7 @@ impl Core {
         self.0.transport.check_relays(self.start_operation().get_context()).await
     }
 
-    /// Asks every server of the latest roster for a fresh checkpoint and every mix for its state, and
+    /// Asks every server of the latest roster for a fresh checkpoint, and
     /// waits for each at most `probe_timeout` plus what the measured link adds. Each server also gets a read
     /// of a random mailbox, and a request for a key share.
     pub async fn check_health(&self, probe_timeout: Duration) -> NetworkHealth {
@@ -90,12 +86,11 @@ impl Core {
             let probes = (0..).zip(&roster.members).map(|(index, member)| {
                 operation.probe_server(index, member.descriptor.name.clone(), probe_timeout)
             });
-            let (servers, mixes) =
-                tokio::join!(join_all(probes), operation.check_mixes(probe_timeout));
+            let servers = join_all(probes).await;
             if operation.has_epoch_ended(epoch, &servers).await {
                 continue;
             }
-            return NetworkHealth::new(epoch, roster.get_quorum(), servers, mixes);
+            return NetworkHealth::new(epoch, roster.get_quorum(), servers);
         }
     }
 
@@ -108,10 +103,10 @@ impl Core {
         probe_timeout: Duration,
     ) -> NetworkHealth {
         loop {
-            let NetworkHealth { epoch, quorum, active_count, mut servers, mixes, .. } = health;
+            let NetworkHealth { epoch, quorum, active_count, mut servers, .. } = health;
             let operation = self.start_operation();
             if active_count == 0 {
-                return NetworkHealth::new(epoch, quorum, servers, mixes);
+                return NetworkHealth::new(epoch, quorum, servers);
             }
             let active = servers.iter_mut().filter(|it| it.state == HealthState::Active);
             match operation.create_probe_record().await {
@@ -129,7 +124,7 @@ impl Core {
                 }),
             }
             if !operation.has_epoch_ended(epoch, &servers).await {
-                return NetworkHealth::new(epoch, quorum, servers, mixes);
+                return NetworkHealth::new(epoch, quorum, servers);
             }
             health = self.check_health(probe_timeout).await;
         }
@@ -137,7 +132,7 @@ impl Core {
 }
 
 impl NetworkHealth {
-    fn new(epoch: u64, quorum: usize, servers: Vec<ServerHealth>, mixes: Vec<MixHealth>) -> Self {
+    fn new(epoch: u64, quorum: usize, servers: Vec<ServerHealth>) -> Self {
         let active_count = servers.iter().filter(|s| s.state == HealthState::Active).count();
         Self {
             version: RELEASE,
@@ -147,7 +142,6 @@ impl NetworkHealth {
             active_count,
             tolerated_failures: active_count.checked_sub(quorum),
             servers,
-            mixes,
         }
     }
 }

@@ -19,8 +19,8 @@ use qcf_protocol::{
 use tokio::sync::OnceCell;
 
 use super::{
-    Core, Fault, MixError, Operation, Outcome, Refusal, RoundTrips, TimeoutError, Traffic,
-    UnknownCause, envelope_upload::to_mixing_response, hedge::READ_DELAY,
+    Core, Fault, Operation, Outcome, Refusal, RoundTrips, TimeoutError, Traffic, UnknownCause,
+    envelope_upload::to_mixing_response, hedge::READ_DELAY,
 };
 use crate::blocking::run_blocking;
 
@@ -161,7 +161,7 @@ impl Operation {
             let download = async || match self.download_manifest(&query, time_ms, progress).await {
                 Ok(Err(Outcome::Unknown(cause))) => Err(cause),
                 Ok(result) => Ok(Arc::new(result)),
-                Err(error) => Err(UnknownCause::Collection(MixError::from_timeout(error))),
+                Err(error) => Err(UnknownCause::Collection(error.into())),
             };
             entry.insert(shared.get_cell(&query).get_or_init(download).await.clone()?);
         }

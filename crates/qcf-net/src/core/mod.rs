@@ -18,14 +18,11 @@ mod health;
 mod hedge;
 mod hedged_call;
 mod manifests;
-mod mix;
-mod mix_health;
 mod mixing_health;
 mod operation;
 mod outcome;
 mod picker;
 mod read;
-mod slot_search;
 mod submit;
 mod suspension;
 mod timing;
@@ -43,21 +40,18 @@ use self::conditions::Conditions;
 #[cfg(feature = "testing")]
 pub use self::device_sleep::simulate_device_sleep;
 pub use self::{
-    collection::{PendingReceipt, draw_first_collection_ms, get_collection_interval},
+    collection::{draw_first_collection_ms, get_collection_interval},
     envelope_preparation::{SubmissionPlan, SubmissionShape, WorkPool},
     envelope_upload::FreshTerms,
     heads::{FreshCheckpoint, MailboxHeads},
     health::{HealthState, NetworkHealth, ServerHealth},
     manifests::{Resolution, SharedManifests},
-    mix::{Collection, MixError, UploadError, pad_preparation_time},
-    mix_health::{MixHealth, MixState, ProbeOutcome, RouteProbe, RouteReport, list_probe_slots},
     mixing_health::{BatchHealth, FaultyServer, MixingHealth},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
-    outcome::{Outcome, Refusal, UnknownCause},
+    outcome::{OfferError, Outcome, Refusal, SendFailure, UnknownCause, UploadError},
     read::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
-    slot_search::{OfferError, SlotSearch},
     timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
-    work::{WorkSpeed, WorkState, resume_work, solve_work},
+    work::{WorkState, resume_work, solve_work},
 };
 use crate::transport::{DialPolicy, Pooling, RelayTransport, Transport};
 
@@ -70,9 +64,6 @@ struct State {
     transport: Arc<dyn Transport>,
     timing: Timing,
     certificates: CertificateCache,
-    /// For the checkpoints in opened answers, which a lying exit chooses by mailbox. In
-    /// `certificates`, a server could detect one by how fast the client accepts it.
-    answer_certificates: CertificateCache,
     /// Seeds the choice of servers and delays. Keys and nonces never come from it.
     schedule_rng: Mutex<StdRng>,
 }
@@ -87,7 +78,6 @@ impl Core {
                 transport,
                 timing,
                 certificates: CertificateCache::default(),
-                answer_certificates: CertificateCache::default(),
                 schedule_rng: Mutex::new(StdRng::from_rng(&mut rand::rng())),
             }),
             None,

@@ -15,7 +15,7 @@ use qcf_protocol::{
 };
 
 use super::{
-    Core, Timing, device_sleep::SleepMeter, epochs::EpochWitnesses, suspension::SuspensionMeter,
+    Core, Timing, epochs::EpochWitnesses, suspension::SuspensionMeter,
 };
 use crate::transport::{
     ErrorKind, FirstRelay, OperationContext, TransportError, TransportResponse, TransportStream,
@@ -38,7 +38,6 @@ pub struct Operation {
 pub(super) struct State {
     context: OperationContext,
     pub suspension: SuspensionMeter,
-    pub sleep_meter: SleepMeter,
     pub has_asked_former_relays: AtomicBool,
     traffic: Mutex<Traffic>,
     last_fault: Mutex<Option<LastFault>>,
@@ -140,7 +139,6 @@ impl Operation {
             context: OperationContext::new(core.subscribe_to_network())
                 .with_dial_policy(core.get_dial_policy()),
             suspension: SuspensionMeter::default(),
-            sleep_meter: SleepMeter::start(),
             has_asked_former_relays: AtomicBool::new(false),
             traffic: Mutex::default(),
             last_fault: Mutex::default(),
@@ -269,11 +267,6 @@ impl Operation {
             + self.state.suspension.get_suspended_time()
     }
 
-    /// Returns whether the process was suspended, or the device slept, during this operation.
-    pub(super) fn was_suspended(&self) -> bool {
-        !(self.state.suspension.get_suspended_time() + self.state.sleep_meter.get_sleep_time())
-            .is_zero()
-    }
 
     pub(super) fn add_link_time(&self, duration: Duration) {
         *self.state.setup_time.lock() += duration;

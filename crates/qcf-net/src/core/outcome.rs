@@ -1,8 +1,10 @@
 //! What is known of a record that was to be saved.
 
-use qcf_protocol::Receipt;
+use std::time::Duration;
 
-use super::{MailboxHeads, MixError, OfferError, TimeoutError, UploadError};
+use qcf_protocol::{Receipt, SlotError};
+
+use super::{MailboxHeads, TimeoutError};
 
 #[derive(Clone, Debug)]
 pub enum Outcome {
@@ -26,7 +28,7 @@ pub enum Refusal {
     #[error("the record never left this device: {0}")]
     NoOffer(OfferError),
     #[error("the record never left this device: {0}")]
-    NotUploaded(MixError),
+    NotUploaded(SendFailure),
     #[error("the send was interrupted before the record left this device")]
     Interrupted,
     /// The checkpoint is past the record's expiry, and the log under it lacks the record.
@@ -54,10 +56,50 @@ pub enum UnknownCause {
     SyncFailed,
     #[error(transparent)]
     Upload(#[from] UploadError),
-    #[error("the mixes have not answered the record's slot yet")]
-    SlotUnanswered,
     #[error("the servers have not finished mixing the record's batch")]
     BatchUnfinished,
     #[error("cannot collect the receipt: {0}")]
-    Collection(MixError),
+    Collection(SendFailure),
+}
+
+/// Why no slot takes an envelope. Nothing of the request has left the device.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum OfferError {
+    #[error("{}", SlotError::NoMix)]
+    NoMix,
+    #[error("the servers have not finished generating their mixing key")]
+    NoKey,
+    #[error(
+        "the network offers no slot that leaves the {lead:.1?} which this link and device need"
+    )]
+    TooSlow { lead: Duration },
+    #[error("the next slot ends at {end_ms} ms, after the record's limit of {max_end_ms} ms")]
+    TooLate { end_ms: u64, max_end_ms: u64 },
+}
+
+/// No quorum of servers has accepted an envelope.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the network did not acknowledge the envelope: {cause}")]
+pub struct UploadError {
+    /// False only if no byte of the envelope left the device in this call.
+    pub was_sent: bool,
+    pub cause: SendFailure,
+}
+
+/// Why a call got no acceptance or manifest. None of these shows that the envelope will not be delivered.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SendFailure {
+    #[error(transparent)]
+    Timeout(#[from] TimeoutError),
+    #[error("the slot is closed")]
+    SlotClosed,
+    #[error("the stored envelope cannot be decoded")]
+    Undecodable,
+}
+
+impl UploadError {
+    /// Returns whether the slot closed before any byte left, so that the record may take a later one.
+    pub fn has_missed_slot(&self) -> bool {
+        !self.was_sent && matches!(self.cause, SendFailure::SlotClosed)
+    }
 }

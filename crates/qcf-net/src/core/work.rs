@@ -20,11 +20,6 @@ use crate::blocking::run_blocking;
 const ROUND_DURATION: Duration = Duration::from_millis(100);
 /// About 8 ms. A thread costs more than it saves for less.
 const MIN_EVALUATIONS_PER_THREAD: u32 = 64;
-/// A sample of the speed costs one part in this many of the work, and [`SAMPLE_DURATION`] at most.
-const DIFFICULTY_PER_SAMPLE: u32 = 64;
-const SAMPLE_DURATION: Duration = Duration::from_millis(50);
-/// The p99 of a sum of 4 exponential times, over its mean.
-const P99_PER_MEAN: f64 = 2.52;
 
 /// How far one challenge has been searched at one difficulty. The default is the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,12 +37,6 @@ enum CounterOrder {
     Random,
 }
 
-/// The measured speed of this device, under its current load.
-#[derive(Clone, Copy, Debug)]
-pub struct WorkSpeed {
-    time_per_evaluation: Duration,
-}
-
 impl WorkState {
     pub fn get_evaluation_count(&self) -> u32 {
         self.next_counter
@@ -60,28 +49,6 @@ impl WorkState {
         let remaining_count = missing_count * u64::from(difficulty).div_ceil(SOLUTION_COUNT as u64);
         let done_count = u64::from(self.next_counter);
         (100 * done_count / (done_count + remaining_count).max(1)) as u8
-    }
-}
-
-impl WorkSpeed {
-    /// Takes 100 ms at most. The faster of two samples counts, since a suspension or a stall in one
-    /// would be multiplied by the whole work.
-    pub async fn measure(difficulty: u32) -> Self {
-        let take_sample = move || {
-            // The estimate selects a slot, so it uses the runtime's clock, as the slots do.
-            let start = tokio::time::Instant::now();
-            let (state, end_counter) =
-                (WorkState::default(), difficulty / DIFFICULTY_PER_SAMPLE + 1);
-            let (challenge, order) = (Digest([0; 32]), CounterOrder::Ascending);
-            let state =
-                run_round(&challenge, difficulty, order, state, end_counter, SAMPLE_DURATION);
-            start.elapsed() / state.next_counter.max(1)
-        };
-        Self { time_per_evaluation: run_blocking(move || take_sample().min(take_sample())).await }
-    }
-
-    pub fn estimate_p99_duration(&self, difficulty: u32) -> Duration {
-        self.time_per_evaluation.mul_f64(P99_PER_MEAN * f64::from(difficulty))
     }
 }
 
@@ -179,18 +146,6 @@ mod tests {
     use super::*;
 
     const DIFFICULTY: u32 = 512;
-
-    /// The paused clock advances only by the suspension, so the right estimate is zero.
-    #[tokio::test(start_paused = true)]
-    async fn suspension_during_the_measurement_does_not_count_as_work() {
-        const SLOW_DIFFICULTY: u32 = 1 << 24;
-        let suspend = async {
-            thread::sleep(Duration::from_millis(20));
-            tokio::time::advance(Duration::from_secs(45)).await;
-        };
-        let (speed, ()) = tokio::join!(WorkSpeed::measure(SLOW_DIFFICULTY), suspend);
-        assert_eq!(speed.estimate_p99_duration(SLOW_DIFFICULTY), Duration::ZERO);
-    }
 
     #[tokio::test]
     async fn work_in_random_order_is_valid_and_does_not_show_its_evaluation_count() {

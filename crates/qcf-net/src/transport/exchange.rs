@@ -70,7 +70,7 @@ struct ChunkReceiver {
 }
 
 impl Exchange<'_> {
-    /// `gateway` is the identity key of a server or a mix.
+    /// `gateway` is the identity key of a server.
     pub async fn call_gateway(
         self,
         gateway: &PublicKey,

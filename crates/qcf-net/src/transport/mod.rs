@@ -26,7 +26,6 @@ pub use health::{RelayHealth, RelayState};
 pub use pool::Pooling;
 pub use proxy::{ProxyDialer, ProxyError, format_proxy_url, is_http_proxy, parse_proxy_url};
 pub use qcf_channel::LinkMeter;
-use qcf_crypto::ed25519;
 use qcf_protocol::{
     Descriptor, EpochRange, ReadChunk, ReadRequest, RelayEntry, Request, Response,
     oblivious::SealError, version::VersionMismatch,
@@ -46,16 +45,6 @@ pub trait Transport: Send + Sync {
     /// Connects the operation unless it is connected, and ends by a timeout of its own. Afterwards
     /// `context` holds a measurement of the link, and the relay's epoch.
     async fn connect(&self, context: &OperationContext) -> Result<(), TransportError>;
-
-    /// Like [`Self::call`], for the mix with this identity key. By default no mix is reachable.
-    async fn call_mix(
-        &self,
-        _mix: &ed25519::PublicKey,
-        _request: &Request,
-        _context: &OperationContext,
-    ) -> Result<TransportResponse, TransportError> {
-        Err(ErrorKind::MixUnreachable.into_unsent_error())
-    }
 
     /// Sends `request` to `server` and returns its response. The request may arrive more than once.
     ///
@@ -149,8 +138,6 @@ pub enum ErrorKind {
     DialRefused(String),
     #[error("the server is unreachable or overloaded")]
     ServerUnreachable,
-    #[error("the mix is unreachable or overloaded")]
-    MixUnreachable,
     /// As [`Self::ServerUnreachable`], and so are more servers than may fail.
     #[error("the server is unreachable, and the relays reach fewer than a quorum of the servers")]
     QuorumUnreachable,

@@ -56,7 +56,6 @@ impl RelayTransport {
 
     fn create_call<'a>(&'a self, target: Target<'a>, context: &'a OperationContext) -> Call<'a> {
         let message_limit = match target {
-            Target::Mix => Some(MessageLimit::Small),
             Target::Read(_) => Some(MessageLimit::Stream),
             Target::Relay => Some(MessageLimit::Transitions),
             Target::Server(_) | Target::Queue => None,
@@ -137,22 +136,6 @@ impl Transport for RelayTransport {
         })
     }
 
-    async fn call_mix(
-        &self,
-        mix: &ed25519::PublicKey,
-        request: &Request,
-        context: &OperationContext,
-    ) -> Result<TransportResponse, TransportError> {
-        let call = self.create_call(Target::Mix, context);
-        let result = call.get_response(|exchange| exchange.call_gateway(mix, request)).await;
-        result.map_err(|error| match error.kind {
-            ErrorKind::ServerUnreachable => {
-                TransportError { kind: ErrorKind::MixUnreachable, ..error }
-            }
-            _ => error,
-        })
-    }
-
     fn set_relays(&self, relays: &[RelayEntry]) {
         self.pool.set_relays(relays);
     }
@@ -191,7 +174,6 @@ enum Target<'a> {
     Server(&'a ed25519::PublicKey),
     /// A server, for a stream.
     Read(&'a ed25519::PublicKey),
-    Mix,
     Relay,
     /// The relay's queue of reads.
     Queue,
@@ -298,13 +280,6 @@ impl<'a> Call<'a> {
             let Some(attempt_cost) = self.handle_failure(&connection, error) else {
                 return result;
             };
-            if matches!(self.target, Target::Mix)
-                && attempt_count == MAX_ATTEMPT_COUNT
-                && self.connector.pool.get_relay_count() > MAX_ATTEMPT_COUNT
-            {
-                // A repeat of this call then keeps two connections, and tries one further relay.
-                selection.lock().demote_relay(relay_index);
-            }
             if connection.channel.is_closed() {
                 // The relay may have restarted, or the device may have changed networks.
                 excluded.pop();
@@ -369,9 +344,7 @@ impl<'a> Call<'a> {
             | ErrorKind::RelayVersion { .. }
             | ErrorKind::ProxyUnavailable(_)
             | ErrorKind::DialRefused(_) => 0,
-            // The sender then takes a slot of another mix, where a backoff would repeat this call.
-            ErrorKind::RelayOverloaded if matches!(self.target, Target::Mix) => 1,
-            _ => 2,
+            _ => 1,
         };
         if get_rank(&earlier) > get_rank(&later) { earlier } else { later }
     }
@@ -412,13 +385,10 @@ impl<'a> Call<'a> {
             }
             // A relay can garble a response as well as it can report a server as unreachable.
             ErrorKind::ServerUnreachable
-            | ErrorKind::MixUnreachable
             | ErrorKind::ServerVersion
             | ErrorKind::InvalidResponse(_) => {
                 let server = match self.target {
                     Target::Server(server) | Target::Read(server) => server,
-                    // No other mix can take the call, so one relay must not be able to block it.
-                    Target::Mix => return Some(1),
                     Target::Relay | Target::Queue => return None,
                 };
                 selection.lock().record_reachability(relay_index, *server, false);

@@ -224,12 +224,6 @@ impl Parameters {
     }
 }
 
-/// Returns the room that a mix keeps for a Poisson number of cover records with `mean_count`. That
-/// number exceeds it with a probability below 10^-15.
-pub fn compute_cover_limit(mean_count: f64) -> usize {
-    (mean_count + 8.0 * mean_count.sqrt()) as usize + 16
-}
-
 /// Returns the layout of `period` among `layouts`, which are not empty.
 pub(crate) fn find_layout(layouts: &[Layout], period: u32) -> &Layout {
     layouts.iter().rfind(|layout| layout.first_period <= period).unwrap_or(&layouts[0])

@@ -18,14 +18,8 @@ use crate::{
     roster::require_name,
 };
 
-/// Reservations end this part of a slot before its end at most. So a slot of 20 s or more holds the
-/// whole [`UPLOAD_GRACE_MS`], and has no late batch.
+/// Reservations ended this part of a slot before its end at most.
 const MAX_GRACE_SLOT_DIVISOR: u64 = 2;
-/// Between mixes, a slot's number with this bit stands for its late batch: the envelopes that arrive
-/// after its end and before its upload deadline.
-pub const LATE_BATCH_FLAG: u64 = 1 << 63;
-/// The envelopes of clients that [`compute_min_pass_limit`] leaves room for.
-pub const MIN_ENVELOPE_COUNT: u64 = 16;
 
 /// What an operator publishes about a mix.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -90,22 +84,11 @@ pub struct WorkTerms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SlotError {
     #[error(
-        "the network lists no mix, and takes no request or reply until its operators finish its upgrade"
+        "the network's servers do not mix yet, so it takes no request or reply until its operators finish its upgrade"
     )]
     NoMix,
     #[error("slot {number} lies beyond the range of agreed time")]
     Unknown { number: u64 },
-}
-
-/// Returns how many batches a slot of `length_ms` can have. Each has both mixes' whole cover.
-pub fn get_max_batch_count(length_ms: u64) -> usize {
-    1 + usize::from(length_ms / MAX_GRACE_SLOT_DIVISOR < UPLOAD_GRACE_MS)
-}
-
-/// Returns the least pass limit of a slot of `length_ms` that holds its clients' envelopes beside
-/// `cover_limit` records of each mix in every batch that it can have.
-pub fn compute_min_pass_limit(length_ms: u64, cover_limit: usize) -> u64 {
-    (2 * get_max_batch_count(length_ms) * cover_limit) as u64 + MIN_ENVELOPE_COUNT
 }
 
 impl MixDescriptor {
@@ -165,20 +148,6 @@ impl WorkTerms {
 }
 
 impl Slot {
-    /// Returns the slot under the number of its late batch.
-    pub fn to_late_batch(&self) -> Self {
-        Self { number: self.number | LATE_BATCH_FLAG, ..*self }
-    }
-
-    pub fn is_late_batch(&self) -> bool {
-        self.number & LATE_BATCH_FLAG != 0
-    }
-
-    /// Returns the number that clients and servers know, which lacks [`LATE_BATCH_FLAG`].
-    pub fn get_base_number(&self) -> u64 {
-        self.number & !LATE_BATCH_FLAG
-    }
-
     pub fn get_expiry_ms(&self) -> u64 {
         u64::from(self.expiry_s) * 1000
     }
@@ -192,7 +161,7 @@ impl Slot {
     }
 
     /// Returns the first time at which the entry takes no reservation.
-    pub fn get_reservation_deadline_ms(&self) -> u64 {
+    fn get_reservation_deadline_ms(&self) -> u64 {
         self.end_ms - UPLOAD_GRACE_MS.min((self.end_ms - self.start_ms) / MAX_GRACE_SLOT_DIVISOR)
     }
 

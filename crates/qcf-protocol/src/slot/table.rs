@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{LATE_BATCH_FLAG, MixDescriptor, Slot, SlotError, WorkTerms, history::SlotTerms};
+use super::{Slot, SlotError, WorkTerms, history::SlotTerms};
 use crate::{
     Config, Layout, Network, Schedule,
     constants::{MIN_OFFER_LEAD_MS, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
@@ -16,8 +16,6 @@ pub(crate) struct SlotTable {
     start_ms: u64,
     /// Oldest first. Empty for parameters of version 1.
     terms: Vec<SlotTerms>,
-    /// The listed mixes, and then the draining ones.
-    mixes: Vec<MixDescriptor>,
     has_server_mixing: bool,
 }
 
@@ -85,26 +83,12 @@ impl Network {
         find_number(time_ms)..find_number(self.get_offer_horizon_ms(time_ms))
     }
 
-    /// Returns whether `mix` is on the route of a slot that ends after `time_ms`, and before the latest
-    /// change of the slots applies.
-    pub fn has_remaining_slot(&self, mix: &qcf_crypto::ed25519::PublicKey, time_ms: u64) -> bool {
-        let first = self.get_slot_at(time_ms).map_or(u64::MAX, |slot| slot.number);
-        (first..self.get_config().slot_history.first_slot)
-            .filter_map(|number| self.get_slot(number).ok())
-            .any(|slot| [slot.entry, slot.exit].contains(mix))
-    }
-
-    /// Like [`Self::get_slot`], for a `number` that may have [`LATE_BATCH_FLAG`].
-    pub fn get_batch_slot(&self, number: u64) -> Result<Slot, SlotError> {
-        Ok(Slot { number, ..self.get_slot(number & !LATE_BATCH_FLAG)? })
-    }
-
     /// Returns the slot that contains `time_ms`, or the first known slot if that is later.
     pub fn get_slot_at(&self, time_ms: u64) -> Result<Slot, SlotError> {
         self.get_slot(self.get_slot_table().find_span_at(time_ms).ok_or(SlotError::NoMix)?.number)
     }
 
-    /// Returns the latest `end_ms` of a slot that a mix may offer under a checkpoint at `time_ms`.
+    /// Returns the latest `end_ms` of a slot that is open under a checkpoint at `time_ms`.
     /// No change in a block at `time_ms` or later alters such a slot, or the layout of its period.
     pub fn get_offer_horizon_ms(&self, time_ms: u64) -> u64 {
         let table = self.get_slot_table();
@@ -115,18 +99,6 @@ impl Network {
             (span.end_ms.max(time_ms.saturating_add(MIN_OFFER_LEAD_MS)))
                 .min(time_ms.saturating_add(max_lead_ms))
         })
-    }
-
-    /// Returns every mix that a client may have to reach: the listed ones, and then the draining ones.
-    pub fn get_mixes(&self) -> &[MixDescriptor] {
-        &self.get_slot_table().mixes
-    }
-
-    pub fn find_mix(
-        &self,
-        identity_key: &qcf_crypto::ed25519::PublicKey,
-    ) -> Option<&MixDescriptor> {
-        self.get_mixes().iter().find(|mix| mix.identity_key == *identity_key)
     }
 
     /// Returns the terms of a record with work that is created at agreed time `time_ms`, or `None`
@@ -168,11 +140,9 @@ impl SlotTable {
     pub(crate) fn new(schedule: &Schedule, config: &Config) -> Self {
         let Config { parameters, slot_history: history, .. } = config;
         let latest = (!parameters.is_legacy()).then(|| history.build_terms(parameters));
-        let draining_mixes = history.draining_mixes.iter().map(|mix| &mix.descriptor);
         Self {
             start_ms: schedule.start_ms,
             terms: history.earlier_terms.iter().cloned().chain(latest).collect(),
-            mixes: parameters.mixes.iter().chain(draining_mixes).cloned().collect(),
             has_server_mixing: parameters.has_server_mixing,
         }
     }

@@ -2,7 +2,6 @@
 
 mod chain;
 mod changes;
-mod envelopes;
 mod merkle;
 mod messages;
 mod network;

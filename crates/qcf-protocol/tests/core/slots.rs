@@ -107,7 +107,7 @@ fn upgrade_keeps_the_privacy_of_any_slot_settings() {
 }
 
 #[test]
-fn the_first_mixes_serve_at_once_and_a_removed_one_stays_reachable_for_its_answers() {
+fn the_first_mixes_serve_at_once_and_a_removed_one_stays_in_the_history_for_7_days() {
     let legacy = Parameters::create_legacy(1000, 30, 2048);
     let schedule = Schedule { start_ms: START_MS, period_ms: 86_400_000 };
     for mut test in
@@ -129,7 +129,10 @@ fn the_first_mixes_serve_at_once_and_a_removed_one_stays_reachable_for_its_answe
         for (time_ms, expected_count) in [(drained_ms, 2), (drained_ms + 1, 1)] {
             test.time_ms = time_ms;
             test.change_parameters(with_mixes(1)).unwrap();
-            assert_eq!(test.network.get_mixes(), create_mixes(expected_count));
+            assert_eq!(
+                1 + test.network.get_config().slot_history.draining_mixes.len(),
+                expected_count
+            );
         }
         assert_eq!(test.network.get_slot(5), Ok(slots[0]));
         let history = &test.network.get_config().slot_history;

@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use qcf_crypto::ed25519::SigningKey;
 use qcf_net::{
     core::{Core, FetchPlan, Timing},
     transport::{ErrorKind, Pooling, RelayTransport, Transport},
@@ -41,14 +40,12 @@ async fn failed_relay_is_not_counted_among_an_operations_choices() {
 }
 
 #[tokio::test]
-async fn dead_relay_is_not_blamed_for_an_unreachable_mix_or_server() {
+async fn dead_relay_is_not_blamed_for_an_unreachable_server() {
     let cluster = start_with_dead_relay();
-    let (mix, request) = (SigningKey::from_bytes(&[7; 32]), Request::Transitions(1));
+    let request = Request::Transitions(1);
     for _ in 0..OPERATION_COUNT {
         let transport = cluster.create_transport(Pooling::PerOperation);
         let context = cluster.create_context();
-        let result = transport.call_mix(&mix.get_public_key(), &request, &context).await;
-        assert_eq!(result.unwrap_err().kind, ErrorKind::MixUnreachable);
         let result = transport.call(&cluster.get_server(0), &request, &context).await;
         assert_eq!(result.unwrap_err().kind, ErrorKind::QuorumUnreachable);
     }

@@ -9,7 +9,6 @@ mod hidden_servers;
 mod https;
 mod keys;
 mod metrics;
-mod mixes;
 mod node;
 mod overload;
 mod roster;

@@ -1,4 +1,4 @@
-//! A relay whose link from the servers and mixes is slow.
+//! A relay whose link from the servers is slow.
 
 use std::{
     fs, io,
@@ -10,19 +10,14 @@ use std::{
     time::Duration,
 };
 
-use qcf_channel::gateway::KEY_LIFETIME;
-use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{MixDescriptor, Network, SlotSettings};
+use qcf_protocol::Network;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::sleep,
 };
 
-use crate::{
-    harness::{Cluster, ROUND_TRIP, wait_until},
-    node::Node,
-};
+use crate::harness::{Cluster, wait_until};
 
 /// Returns the address of a proxy whose connections each pass 50 kB/s from `target` at most, and the
 /// count of those bytes.
@@ -56,31 +51,20 @@ async fn forward_slowly(
 }
 
 #[tokio::test]
-async fn relay_fetches_no_padding_from_a_mix_and_stops_fetching_it_over_a_slow_link() {
-    let (mut cluster, mut mix) = (Cluster::prepare(1), Node::reserve_port());
-    let key = SigningKey::from_bytes(&[7; 32]);
-    let (address, mix_byte_count) = start_proxy(mix.get_address()).await;
+async fn relay_stops_fetching_padding_over_a_slow_link() {
+    let mut cluster = Cluster::prepare(1);
     let (server_address, server_byte_count) = start_proxy(cluster.gateways[0].get_address()).await;
-    let mixes =
-        vec![MixDescriptor { name: "mix".into(), identity_key: key.get_public_key(), address }];
     let mut genesis = cluster.keys.network.get_genesis().clone();
-    genesis.config.parameters = genesis.config.parameters.with_mixes(mixes, SlotSettings::LOCAL);
     genesis.config.roster.members[0].descriptor.gateway_address = server_address;
     let network = Network::new(genesis, Vec::new()).unwrap();
     fs::write(&cluster.relay_configs[0].network_file, network.to_toml()).unwrap();
-    let handler = cluster.script.clone();
-    mix.start(|listener| {
-        qcf_channel::gateway::serve(listener, key, handler, ROUND_TRIP, KEY_LIFETIME)
-    });
     cluster.start_all();
 
     wait_until("the padding has begun", async || server_byte_count.load(SeqCst) > 20_000).await;
     // The padding of one connection has 256 KiB, and that of both would take 11 s. Polls add about 70 kB.
     sleep(Duration::from_secs(12)).await;
-    let [server_size, mix_size] =
-        [&server_byte_count, &mix_byte_count].map(|size| size.load(SeqCst));
+    let server_size = server_byte_count.load(SeqCst);
     assert!(server_size < 2 * (256 << 10), "the server has sent {server_size} bytes");
-    assert!((1..40_000).contains(&mix_size), "the mix has sent {mix_size} bytes");
 
     cluster.gateways[0].kill();
     cluster.start_gateway(0);

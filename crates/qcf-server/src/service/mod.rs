@@ -76,7 +76,6 @@ impl Service {
             Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,
             ]),
-            Request::Mix(_) => return Err(Rejection::Invalid),
             Request::Readiness(digest) => {
                 Response::Readiness(self.replica.list_readiness(digest).await?)
             }

@@ -16,7 +16,6 @@ use super::{
         OPERATOR_KEY_FILE,
     },
     mail::{configure_server_mail, configure_sink},
-    mixes::write_mixes,
     process::count_running,
     spec::ClusterSpec,
     topology::{ServerEndpoints, Topology},
@@ -52,11 +51,7 @@ pub(super) fn write_process_directories(
     let write_relay = |index| write_relay(layout, spec, topology, index);
     let relays = (0..topology.relays.len()).map(write_relay).collect::<Result<_>>()?;
     write_mail_sink(layout, spec, topology)?;
-    let mixes = write_mixes(layout, spec, topology)?;
-    let parameters = match mixes.is_empty() {
-        true => spec.parameters.clone().with_server_mixing(spec.slot_settings),
-        false => spec.parameters.clone().with_mixes(mixes, spec.slot_settings),
-    };
+    let parameters = spec.parameters.clone().with_server_mixing(spec.slot_settings);
     let founding = Founding {
         max_mailbox_bits: MAX_MAILBOX_BITS,
         schedule: Schedule { start_ms: get_unix_time_ms(), period_ms: spec.period_ms },

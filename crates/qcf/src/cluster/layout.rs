@@ -66,7 +66,8 @@ impl Layout {
         Process::new(format!("relay {index}"), self.root.join(format!("relay-{index}")))
     }
 
-    pub fn get_mix(&self, index: usize) -> Process {
+    /// Only a cluster of release 0.2 or 0.3 has such a process.
+    fn get_mix(&self, index: usize) -> Process {
         Process::new(format!("mix {index}"), self.root.join(format!("mix-{index}")))
     }
 

@@ -17,7 +17,6 @@ mod files;
 mod guard;
 mod layout;
 mod mail;
-mod mixes;
 mod poll;
 mod ports;
 mod process;
@@ -43,7 +42,7 @@ pub use self::{
     ports::PortRange,
     process::{Process, Program, count_running, kill_processes, stop_processes},
     spec::*,
-    status::{ClusterStatus, MixStatus, ProcessStatus, ServerState, ServerStatus},
+    status::{ClusterStatus, ProcessStatus, ServerState, ServerStatus},
     topology::{Endpoint, MixEndpoints, ServerEndpoints, Topology},
 };
 
@@ -69,12 +68,11 @@ struct Manifest {
 impl Cluster {
     /// Writes the identity keys and configuration files, and starts nothing. The paths in those
     /// files are relative, so the directory can be copied. A cluster in `directory` that has not
-    /// finished its founding is replaced. Its servers mix, unless `topology` has separate mixes.
+    /// finished its founding is replaced.
     pub fn create(directory: &Path, mut spec: ClusterSpec, topology: Topology) -> Result<Self> {
         let layout = Layout::new(directory)?;
         files::clear_directory(&layout)?;
         mail::add_intake_addresses(&mut spec, &topology)?;
-        spec.parameters.has_server_mixing = topology.mixes.is_empty();
         let manifest = Manifest { version: MANIFEST_VERSION, spec, topology };
         files::write_toml(&layout.get_manifest_file(), &manifest)?;
         files::write_process_directories(&layout, &manifest.spec, &manifest.topology)?;

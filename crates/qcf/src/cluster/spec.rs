@@ -12,8 +12,6 @@ use super::process::Program;
 
 pub const DEFAULT_SERVER_COUNT: usize = 40;
 pub const DEFAULT_RELAY_COUNT: usize = 3;
-/// For the tests of the separate mixes. With three or more, sends continue while one is stopped.
-pub const DEFAULT_MIX_COUNT: usize = 4;
 /// The reference deployment: 2,048 mailboxes.
 pub const DEFAULT_USER_COUNT: u64 = 2_000_000;
 const DEFAULT_RELAY_DELAY_MS: u64 = 50;

@@ -13,7 +13,7 @@ use super::{
     Cluster, Process, Program, ServerState, change::run_to_completion, count_running,
     poll::poll_until, ports::check_port_is_free,
 };
-use crate::{admin_client::fetch_status, operator::connect_to_network};
+use crate::operator::connect_to_network;
 
 /// For each phase. It allows for 128 servers on 2 cores; a process that exits is reported at once.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -41,18 +41,9 @@ impl Cluster {
             self.start_and_wait_for_relays(&mut observe)?;
             self.finish_upgrade(&mut observe)?;
         }
-        self.start_mixes()?;
-        let (processes, mixes) = (self.list_mixes(), &self.get_topology().mixes);
-        wait_for_all("Mixes listening", &processes, &mut observe, || {
-            Ok(mixes.iter().map(|mix| is_listening(&mix.gateway.listen)).collect())
-        })?;
 
         // The relays start last, so that none is backing off from a process that was still starting.
         self.start_and_wait_for_relays(&mut observe)?;
-        let is_stale = |status: serde_json::Value| status["state"] == "stale";
-        wait_for_all("Mixes with a checkpoint", &processes, &mut observe, || {
-            Ok(mixes.iter().map(|mix| !fetch_status(mix.admin).is_ok_and(is_stale)).collect())
-        })?;
         match self.get_spec().parameters.has_server_mixing {
             true => self.wait_for_mixing_key(&mut observe),
             false => Ok(()),
@@ -99,12 +90,11 @@ impl Cluster {
         self.start_process(&self.layout.get_relay(index), &program)
     }
 
-    /// Spawns the relays, mixes and mail sink if no relay is running, as after [`Self::stop`].
+    /// Spawns the relays and mail sink if no relay is running, as after [`Self::stop`].
     pub fn start_services_if_stopped(&self) -> Result<()> {
         if count_running(&self.list_relays())? == 0 {
             self.start_mail_sink()?;
             self.start_relays()?;
-            self.start_mixes()?;
         }
         Ok(())
     }

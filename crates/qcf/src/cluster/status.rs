@@ -7,7 +7,7 @@ use qcf_protocol::roster::get_quorum;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cluster, MixEndpoints, Process,
+    Cluster, Process,
     layout::{DATA_DIRECTORY, KEY_DIRECTORY},
     poll_until,
 };
@@ -25,7 +25,8 @@ pub struct ClusterStatus {
     pub leader: Option<usize>,
     pub servers: Vec<ServerStatus>,
     pub relays: Vec<ProcessStatus>,
-    pub mixes: Vec<MixStatus>,
+    /// Always empty. Scripts for release 0.3 read it.
+    pub mixes: [(); 0],
     pub mail_sink: ProcessStatus,
     pub network_file: PathBuf,
     pub maildir_root: PathBuf,
@@ -54,16 +55,7 @@ pub enum ServerState {
     Down,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct MixStatus {
-    pub index: usize,
-    #[serde(flatten)]
-    pub process: ProcessStatus,
-    pub data_directory: PathBuf,
-    pub admin_address: std::net::SocketAddr,
-}
-
-/// A relay, a mix or the mail sink.
+/// A relay or the mail sink.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct ProcessStatus {
     pub pid: Option<i32>,
@@ -114,22 +106,13 @@ impl Cluster {
         let leader = active.max_by_key(|(server, _)| server.height).and_then(|(_, leader)| *leader);
         let topology = self.get_topology();
         let relays = self.list_relays().into_iter().zip(&topology.relays);
-        let get_mix_status = |(index, mix): (usize, &MixEndpoints)| {
-            let process = self.layout.get_mix(index);
-            Ok(MixStatus {
-                index,
-                process: get_process_status(&process, &mix.gateway.advertised)?,
-                data_directory: process.get_directory().join(DATA_DIRECTORY),
-                admin_address: mix.admin,
-            })
-        };
         Ok(ClusterStatus {
             leader,
             servers: answers.into_iter().map(|(server, _)| server).collect(),
             relays: relays
                 .map(|(relay, endpoint)| get_process_status(&relay, &endpoint.advertised))
                 .collect::<Result<_>>()?,
-            mixes: topology.mixes.iter().enumerate().map(get_mix_status).collect::<Result<_>>()?,
+            mixes: [],
             mail_sink: get_process_status(
                 &self.layout.get_mail_sink(),
                 &topology.sink_smtp.advertised,

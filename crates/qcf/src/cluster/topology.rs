@@ -15,9 +15,6 @@ use super::ports::PortRange;
 const MAX_PORT_COUNT: u16 = 400;
 const SERVER_COUNT_RANGE: RangeInclusive<usize> = MIN_SERVER_COUNT..=MAX_SERVER_COUNT;
 const RELAY_COUNT_RANGE: RangeInclusive<usize> = 1..=8;
-const MIX_COUNT_RANGE: RangeInclusive<usize> = 1..=8;
-/// A gateway and an admin endpoint for each mix.
-const MIX_PORT_COUNT: u16 = 2 * *MIX_COUNT_RANGE.end() as u16;
 
 /// Offset 0 is the UDP reservation of `PortRange`, which the sink's DNS server must avoid.
 const SINK_SMTP_OFFSET: u16 = 0;
@@ -28,15 +25,13 @@ const FIRST_RELAY_OFFSET: u16 = 8;
 const FIRST_SERVER_OFFSET: u16 = 16;
 /// When four ports for each server do not fit, the admin endpoints move to this address.
 const SECOND_LOOPBACK_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
-/// When the mixes' ports do not fit after the servers', the mixes move to this address.
-const MIX_LOOPBACK_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 5);
 
 /// Where every process listens. Edit the fields to place processes on other hosts.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Topology {
     pub servers: Vec<ServerEndpoints>,
     pub relays: Vec<Endpoint>,
-    /// Empty in a cluster of version 1.
+    /// The separate mixes of a cluster of release 0.2 or 0.3, until its upgrade.
     #[serde(default)]
     pub mixes: Vec<MixEndpoints>,
     pub sink_smtp: Endpoint,
@@ -119,34 +114,14 @@ impl Topology {
         })
     }
 
-    /// Returns this topology of [`Self::on_loopback`] with `mix_count` mixes.
-    pub fn with_mixes(self, mix_count: usize) -> Result<Self> {
-        ensure!(
-            MIX_COUNT_RANGE.contains(&mix_count),
-            "mix count {mix_count} is not in {MIX_COUNT_RANGE:?}"
-        );
-        let (ip, first_offset) = match get_server_end_offset(self.servers.len()) {
-            offset if offset + MIX_PORT_COUNT <= MAX_PORT_COUNT => (Ipv4Addr::LOCALHOST, offset),
-            _ => (MIX_LOOPBACK_IP, FIRST_SERVER_OFFSET),
-        };
-        let base_port = self.get_base_port();
-        check_port_range(base_port, first_offset + MIX_PORT_COUNT)?;
-        let get_mix = |port: u16| {
-            let listen = SocketAddr::from((ip, port));
-            let gateway = Endpoint { listen, advertised: listen.to_string() };
-            MixEndpoints { gateway, admin: SocketAddr::from((ip, port + 1)) }
-        };
-        let ports = (base_port + first_offset..=u16::MAX).step_by(2);
-        Ok(Self { mixes: ports.take(mix_count).map(get_mix).collect(), ..self })
-    }
-
     pub fn get_base_port(&self) -> u16 {
         self.sink_smtp.listen.port() - SINK_SMTP_OFFSET
     }
 
     /// Returns the length of the port range that [`Self::on_loopback`] uses.
     pub fn count_ports(server_count: usize) -> u16 {
-        MAX_PORT_COUNT.min(get_server_end_offset(server_count) + MIX_PORT_COUNT)
+        let bounded_count = server_count.min(*SERVER_COUNT_RANGE.end());
+        FIRST_SERVER_OFFSET + bounded_count as u16 * count_ports_per_server(bounded_count)
     }
 
     /// Returns every listening address with the name of its process.
@@ -155,10 +130,6 @@ impl Topology {
         let mut listeners = Vec::from(sink.map(|sink| ("the mail sink".to_owned(), sink.listen)));
         for (index, relay) in self.relays.iter().enumerate() {
             listeners.push((format!("relay {index}"), relay.listen));
-        }
-        for (index, mix) in self.mixes.iter().enumerate() {
-            let addresses = [mix.gateway.listen, mix.admin];
-            listeners.extend(addresses.map(|address| (format!("mix {index}"), address)));
         }
         for (index, server) in self.servers.iter().enumerate() {
             let endpoints = [&server.peer, &server.gateway, &server.ceremony];
@@ -178,12 +149,6 @@ fn check_port_range(base_port: u16, port_count: u16) -> Result<()> {
     Ok(())
 }
 
-/// Returns the first offset after the servers' ports.
-fn get_server_end_offset(server_count: usize) -> u16 {
-    let bounded_count = server_count.min(*SERVER_COUNT_RANGE.end());
-    FIRST_SERVER_OFFSET + bounded_count as u16 * count_ports_per_server(bounded_count)
-}
-
 fn count_ports_per_server(server_count: usize) -> u16 {
     if server_count <= usize::from((MAX_PORT_COUNT - FIRST_SERVER_OFFSET) / 4) { 4 } else { 3 }
 }
@@ -198,7 +163,7 @@ mod tests {
     fn every_size_fits_in_400_distinct_loopback_ports() {
         for server_count in SERVER_COUNT_RANGE {
             let topology = Topology::on_loopback(1000, server_count, 8).unwrap();
-            let listeners = topology.with_mixes(8).unwrap().list_listeners();
+            let listeners = topology.list_listeners();
             let addresses: HashSet<_> = listeners.iter().map(|(_, address)| *address).collect();
             let port_count = Topology::count_ports(server_count);
             assert_eq!(addresses.len(), listeners.len());
@@ -212,8 +177,8 @@ mod tests {
 
     #[test]
     fn range_must_end_at_a_valid_port() {
-        assert!(Topology::on_loopback(65_488, 4, 2).is_ok());
-        assert!(Topology::on_loopback(65_489, 4, 2).is_err());
+        assert!(Topology::on_loopback(65_504, 4, 2).is_ok());
+        assert!(Topology::on_loopback(65_505, 4, 2).is_err());
         assert!(Topology::on_loopback(0, 4, 2).is_err());
     }
 }

@@ -12,8 +12,6 @@ mod completions;
 mod demo;
 #[cfg(feature = "local-cluster")]
 mod mailsink;
-#[cfg(feature = "operator")]
-mod mix;
 mod output_file;
 #[cfg(feature = "operator")]
 mod plan;
@@ -54,9 +52,6 @@ pub enum Command {
     /// Run a relay
     #[cfg(feature = "operator")]
     Relay(relay::Arguments),
-    /// Run a mix
-    #[cfg(feature = "operator")]
-    Mix(mix::Arguments),
     /// Run a cluster on this machine
     #[command(subcommand)]
     #[cfg(feature = "local-cluster")]
@@ -86,8 +81,6 @@ impl Command {
             Self::Change(command) => change::run(command),
             #[cfg(feature = "operator")]
             Self::Relay(arguments) => relay::run(arguments),
-            #[cfg(feature = "operator")]
-            Self::Mix(arguments) => mix::run(arguments),
             #[cfg(feature = "local-cluster")]
             Self::Demo(arguments) => demo::run(arguments, format),
             #[cfg(feature = "local-cluster")]

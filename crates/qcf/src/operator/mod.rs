@@ -74,7 +74,7 @@ fn find_outcome(core: &Core, change: &Change) -> Option<Config> {
 
 /// Fails unless each of the `proposed` relays that the network does not list yet answers with its key,
 /// and one relay of a changed list reaches a quorum of the servers.
-/// Clients and mixes that moved to a dead list could not see the change that corrects it.
+/// Clients that moved to a dead list could not see the change that corrects it.
 async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
     let network = core.get_network();
     let new_relays = proposed.iter().filter(|relay| !network.get_relays().contains(relay));
@@ -204,7 +204,7 @@ fn describe_lateness(network: &Network, error: &VerifyError) -> String {
         }
         VerifyError::Change(ChangeError::PeriodStarted { period }) => format!(
             "it changes mailbox_bits or desks of period {period}, which started at {} or has slots \
-            that mixes have offered; \
+            that are open; \
             propose it again for a later period",
             format_time(network.get_schedule().get_period_start_ms(*period))
         ),

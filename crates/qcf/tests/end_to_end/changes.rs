@@ -230,56 +230,9 @@ fn mailbox_bits_change_at_a_period_boundary() {
     });
 }
 
-/// With periods of 4 s, mixes offer only 8 s ahead.
-#[test]
-fn every_send_is_saved_while_operators_drain_a_mix_and_add_its_successor() {
-    let cluster = TestCluster::create_with_mixes(4, 2, |spec| spec.period_ms = 4000);
-    cluster.start_all();
-    let source = cluster.create_client("source");
-    let change_mixes = |options: &str| {
-        let propose = format!("change propose --output proposal.toml {options}");
-        approve_proposal(&cluster, &run_in_cluster(&cluster, &propose).expect_json(0), &[0, 1, 2]);
-        run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
-        let send_note = || source.send(ADDRESS, options)["period"].as_u64().unwrap();
-        let last_period = send_note() + 2;
-        wait_until("the change applies to the slots of sends", || send_note() > last_period);
-    };
-    run_in_cluster(&cluster, "change propose --remove-mix mix-2").expect_error(2, "mix-1");
-    change_mixes("--remove-mix mix-1 --record-difficulty 64");
-
-    let config = cluster.load_mix_config(1).unwrap();
-    cluster.list_mixes()[1].kill().unwrap();
-    fs::remove_dir_all(config.key_directory).unwrap();
-    fs::remove_dir_all(config.data_directory).unwrap();
-    let root = cluster.get_layout().get_root();
-    let output = build_command(root, "mix --config mix-1/config.toml --init").0.output().unwrap();
-    let descriptor = String::from_utf8(output.stdout).unwrap().replace('\n', "\r\n");
-    fs::write(root.join("successor.toml"), format!("\u{feff}{descriptor}")).unwrap();
-    cluster.start_mix(1).unwrap();
-    change_mixes("--remove-mix mix-0 --mix successor.toml");
-    cluster.list_mixes()[0].kill().unwrap();
-    source.send(ADDRESS, "through the successor alone");
-}
-
 #[test]
 fn clients_and_cover_follow_the_replacement_of_the_only_relay() {
-    replace_only_relay(&TestCluster::launch(4));
-}
-
-#[test]
-fn separate_mixes_follow_the_replacement_of_the_only_relay() {
-    let cluster = TestCluster::create_with_mixes(4, 2, |_| {});
-    cluster.start_all();
-    replace_only_relay(&cluster);
-    for index in 0..2 {
-        let admin_address = cluster.load_mix_config(index).unwrap().admin_listen;
-        wait_until("the mix follows the change", || {
-            fetch_text(admin_address, "/metrics").unwrap().contains("qcf_mix_epoch 2")
-        });
-    }
-}
-
-fn replace_only_relay(cluster: &TestCluster) {
+    let cluster = &TestCluster::launch(4);
     cluster.stop().unwrap();
     let set_cover_rate =
         |config: &mut ServerConfig| config.cover.records_per_mailbox_per_day = 43_200;
@@ -356,32 +309,6 @@ fn removal_of_the_only_running_relay_is_not_submitted() {
     submit().expect_error(1, "no relay of the proposed list answers");
     cluster.start_all();
     assert_eq!(submit().expect_json(0)["epoch"], 1);
-}
-
-/// In a roster that has grown, every server that the mix knows may be among the f that are down.
-#[test]
-fn mix_gets_a_missed_change_from_a_relay_while_no_server_answers() {
-    let cluster = TestCluster::create_with_mixes(4, 2, |_| {});
-    cluster.start_all();
-    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
-    // The handshake of a first connection to another relay would state the epoch.
-    cluster.get_layout().get_relay(1).kill().unwrap();
-    cluster.create_client("source").send(ADDRESS, "before");
-    let mix = cluster.get_layout().get_mix(0);
-    mix.pause().unwrap();
-    cluster.change_parameters(|parameters| parameters.challenge_difficulty = 77).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let core = Core::with_standard_transport(network, None, None);
-    wait_until("the relay has the change", || {
-        let _ = runtime.block_on(core.start_operation().update_network());
-        core.get_network().get_config().epoch == 1
-    });
-    cluster.kill_servers(&[0, 1, 2, 3]);
-    mix.resume().unwrap();
-    wait_until("the mix has the change", || {
-        let text = qcf::admin_client::fetch_text(cluster.get_topology().mixes[0].admin, "/status");
-        serde_json::from_str::<Value>(&text.unwrap_or_default()).is_ok_and(|it| it["epoch"] == 1)
-    });
 }
 
 /// Writes `current.toml`, the network file of `epoch`.

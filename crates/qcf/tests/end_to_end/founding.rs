@@ -105,7 +105,7 @@ fn bad_input_is_named() {
         (format!("{assemble} founding.toml --users 1"), "expected format"),
         (format!("{assemble} 3.toml --mailbox-bits 17"), "max_mailbox_bits"),
         (format!("{assemble} 3.toml --users 1 --relay relay.example:1=00"), "64 hexadecimal"),
-        (format!("{assemble} 3.toml --users 1 --mix 0.toml"), "this network's servers mix"),
+        (format!("{assemble} 3.toml --users 1 --mix 0.toml"), "Upgrade from 0.3"),
         (format!("{assemble} 3.toml --users 1 --slot-s 0"), "slot_s is 0"),
         (format!("{assemble} 3.toml --users 1 --slot-s 61 --period-s 60"), "longer than a period"),
         (format!("{join} {}", "0".repeat(40)), "not the expected"),

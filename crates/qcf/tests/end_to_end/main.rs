@@ -26,7 +26,6 @@ mod inbox;
 mod links;
 #[cfg(target_os = "linux")]
 mod listing;
-mod mixes;
 mod mixing_keys;
 mod notes;
 mod operations;

@@ -55,18 +55,3 @@ fn page_sends_several_records_only_after_a_confirmation() {
     ui.submit_draft(&format!("{form}&confirmed_doubt={doubt}"));
     crate::harness::wait_until("the note arrives", || reporter.fetch_notes() == [note.as_str()]);
 }
-
-#[test]
-fn separate_mixes_refuse_several_records_and_the_draft_stays() {
-    let cluster = TestCluster::create_with_mixes(4, 2, |_| {});
-    cluster.start_all();
-    let refusal = cluster.create_client("source").run(&[
-        "send",
-        ADDRESS,
-        "--yes",
-        "--note",
-        &create_text(700),
-    ]);
-    refusal.expect_error(2, "needs several records");
-    refusal.expect_error(2, "kept as a draft");
-}

@@ -1,4 +1,4 @@
-//! Servers, relays and mixes with a damaged vote journal, a failing key disk or few file descriptors.
+//! Servers and relays with a damaged vote journal, a failing key disk or few file descriptors.
 
 use std::{
     fs,
@@ -113,19 +113,36 @@ fn a_second_process_of_a_running_server_exits_with_the_cause() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn a_server_and_a_mix_start_their_thread_pool_at_once() {
+fn a_server_starts_its_thread_pool_at_once() {
     const THREAD_COUNT: usize = 100;
-    let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
-    cluster.start_all();
-    let processes =
-        [(cluster.get_server(0).unwrap(), "server run"), (cluster.list_mixes().remove(0), "mix")];
-    for (process, command) in processes {
-        process.kill().unwrap();
-        let variables = format!("RAYON_NUM_THREADS={THREAD_COUNT} TOKIO_WORKER_THREADS=2");
-        let script = format!(r#"{variables} exec "$0" {command} "$@""#);
-        process.spawn(&Program::new("sh", &["-c", &script, env!("CARGO_BIN_EXE_qcf")])).unwrap();
-        let directory = format!("/proc/{}/task", process.get_pid().unwrap().unwrap());
-        wait_until("the pool runs", || fs::read_dir(&directory).unwrap().count() > THREAD_COUNT);
+    let cluster = TestCluster::launch(4);
+    let process = cluster.get_server(0).unwrap();
+    process.kill().unwrap();
+    let variables = format!("RAYON_NUM_THREADS={THREAD_COUNT} TOKIO_WORKER_THREADS=2");
+    let script = format!(r#"{variables} exec "$0" server run "$@""#);
+    process.spawn(&Program::new("sh", &["-c", &script, env!("CARGO_BIN_EXE_qcf")])).unwrap();
+    let directory = format!("/proc/{}/task", process.get_pid().unwrap().unwrap());
+    wait_until("the pool runs", || fs::read_dir(&directory).unwrap().count() > THREAD_COUNT);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn read_error_at_a_start_exits_with_1_so_that_the_unit_restarts_the_service() {
+    let cluster = TestCluster::launch(4);
+    cluster.stop().unwrap();
+    let (relay, server) = (cluster.list_relays().remove(0), cluster.get_server(0).unwrap());
+    for (process, arguments, path) in [
+        (&relay, &["relay"][..], cluster.get_layout().get_network_file()),
+        (&server, &["server", "run"], server.get_config_file()),
+    ] {
+        let run = || {
+            QcfCommand::new(arguments).with_option("--config", process.get_config_file()).run_json()
+        };
+        fs::remove_file(&path).unwrap();
+        run().expect_error(2, path.file_name().unwrap().to_str().unwrap());
+        // Address 0 is not mapped, so a read fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        run().expect_error(1, "Input/output error");
     }
 }
 
@@ -207,23 +224,6 @@ fn idle_connections_leave_a_relay_its_servers_and_room_for_clients() {
     (0..4).for_each(|index| cluster.wait_for_server(index, ServerState::Active));
     cluster.create_client("source").send(ADDRESS, "through the full relay");
     assert!(!read_log(&relays[0]).contains("Too many open files"));
-}
-
-#[test]
-fn idle_connections_leave_a_mix_its_files() {
-    let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
-    cluster.start_all();
-    let mix = cluster.list_mixes().remove(0);
-    mix.kill().unwrap();
-    // A slot that was open before the restart would wait for late uploads.
-    let config = cluster.load_mix_config(0).unwrap();
-    fs::remove_dir_all(config.data_directory).unwrap();
-    start_with_few_descriptors(&mix, "mix");
-    let source = cluster.create_client("source");
-    source.send(ADDRESS, "before the connections");
-    let _idle = open_idle_connections(config.listen);
-    source.send(ADDRESS, "through the full mix");
-    assert!(!read_log(&mix).contains("Too many open files"));
 }
 
 fn run_server_command(cluster: &TestCluster, index: usize, command: &str) -> Output {

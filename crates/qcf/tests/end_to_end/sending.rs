@@ -6,14 +6,10 @@ mod acceptance;
 use std::{
     fs::{self, File, Permissions},
     os::unix::fs::PermissionsExt,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::SeqCst},
-    },
+    sync::Arc,
 };
 
 use async_trait::async_trait;
-use qcf_channel::gateway::Handler;
 use qcf_client::{
     ClaimedDraft, Client, Core, Digest, Draft, Network, Outcome, Recipient,
     core::Timing,
@@ -22,76 +18,16 @@ use qcf_client::{
         TransportResponse,
     },
 };
-use qcf_mix::Mix;
-use qcf_protocol::{
-    Descriptor, EpochRange, Request, Response,
-    envelope::{MixRejection, MixResponse},
-    mixing::MixingRequest,
-};
+use qcf_protocol::{Descriptor, EpochRange, Request, mixing::MixingRequest};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::{
-    harness::{TestClient, TestCluster, wait_until},
+    harness::{TestClient, TestCluster},
     ui::TestUi,
 };
 
 const REPORTER: &str = "ada@news.example";
-
-/// A mix that releases every record, and denies having an answer if the next bit of `denials` is set.
-struct DenyingEntry {
-    handler: Arc<dyn Handler>,
-    denials: Arc<AtomicUsize>,
-}
-
-/// A cluster whose only mix is a [`DenyingEntry`].
-pub struct DenyingCluster {
-    _runtime: Runtime,
-    pub cluster: TestCluster,
-    denials: Arc<AtomicUsize>,
-}
-
-#[async_trait]
-impl Handler for DenyingEntry {
-    async fn handle(&self, request: Request) -> Response {
-        let response = self.handler.handle(request).await;
-        let take_denial = || self.denials.fetch_update(SeqCst, SeqCst, |it| Some(it >> 1));
-        match response {
-            Response::Mix(MixResponse::Answer { .. }) if take_denial().unwrap() & 1 == 1 => {
-                Response::Mix(MixResponse::Rejected(MixRejection::Absent))
-            }
-            response => response,
-        }
-    }
-}
-
-impl DenyingCluster {
-    pub fn launch() -> Self {
-        let cluster = TestCluster::create_with_mixes(4, 1, |_| {});
-        cluster.start_all();
-        cluster.list_mixes()[0].stop().unwrap();
-        let config = cluster.load_mix_config(0).unwrap();
-        let (key, network) = (config.load_identity_key().unwrap(), config.load_network().unwrap());
-        let (runtime, denials) = (Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
-        let shared_denials = denials.clone();
-        let wrap_handler = |handler| -> Arc<dyn Handler> {
-            Arc::new(DenyingEntry { handler, denials: shared_denials })
-        };
-        runtime.spawn(Mix::open(config, key, network).unwrap().serve_with(wrap_handler));
-        let operator = cluster.create_client("operator");
-        wait_until("the mix is active", || {
-            operator.run(&["status"]).expect_json(0)["mixes"][0]["state"] == "active"
-        });
-        Self { _runtime: runtime, cluster, denials }
-    }
-
-    /// Returns the id of a request that has arrived, and that is unknown to its sender.
-    pub fn send_without_receipt(&self, source: &TestClient, note: &str) -> String {
-        self.denials.store(1, SeqCst);
-        let sent = source.run(&["send", REPORTER, "--note", note]).expect_json(4);
-        sent["id"].as_str().unwrap().to_owned()
-    }
-}
 
 /// Loses its link between the terms of a send and its upload.
 struct OfflineUploadTransport(RelayTransport);
@@ -136,9 +72,9 @@ fn list_outcomes(outbox: &Value) -> Value {
 
 #[test]
 fn unknown_send_is_resolved_on_request_and_that_is_offered_before_a_resend() {
-    let denying = DenyingCluster::launch();
-    let source = denying.cluster.create_client("source");
-    let ids = ["first", "second", "third"].map(|note| denying.send_without_receipt(&source, note));
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let ids = ["first", "second", "third"].map(|note| source.send_without_receipt(REPORTER, note));
     let outbox = source.run(&["outbox"]).expect_json(0);
     assert_eq!(list_outcomes(&outbox), json!(["unknown", "unknown", "unknown"]));
     source.run(&["send", "--draft", &ids[0]]).expect_error(2, "qcf outbox --search");
@@ -165,9 +101,9 @@ fn unknown_send_is_resolved_on_request_and_that_is_offered_before_a_resend() {
 
 #[test]
 fn failed_resend_whose_original_is_found_saved_needs_a_confirmation() {
-    let denying = DenyingCluster::launch();
-    let source = denying.cluster.create_client("source");
-    denying.send_without_receipt(&source, "tip");
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    source.send_without_receipt(REPORTER, "tip");
     let id = claim_draft(&source, "tip").0.to_string();
     let outbox = source.build_command(&["outbox", "--search"]).run_text();
     assert!(outbox.stdout.contains("deliver it twice"), "{outbox:?}");
@@ -179,9 +115,9 @@ fn failed_resend_whose_original_is_found_saved_needs_a_confirmation() {
 
 #[test]
 fn declined_resend_whose_original_is_found_saved_needs_a_confirmation() {
-    let denying = DenyingCluster::launch();
-    let source = denying.cluster.create_client("source");
-    denying.send_without_receipt(&source, "tip");
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    source.send_without_receipt(REPORTER, "tip");
     // A declined resend is stored like this, and its send never starts.
     let draft = Draft::new(Recipient::Address { address: REPORTER.into(), is_named: false }, "tip");
     source.open_client().get_profile().save_draft(&draft).unwrap();
@@ -205,10 +141,9 @@ fn codename_is_not_ready_while_a_draft_is_being_sent() {
 
 #[test]
 fn codename_is_not_ready_while_a_request_has_no_receipt() {
-    let denying = DenyingCluster::launch();
-    let (source, file) =
-        (denying.cluster.create_client("source"), denying.cluster.get_path("codename"));
-    let id = denying.send_without_receipt(&source, "tip");
+    let cluster = TestCluster::launch(4);
+    let (source, file) = (cluster.create_client("source"), cluster.get_path("codename"));
+    let id = source.send_without_receipt(REPORTER, "tip");
     let result = source.run(&["codename"]).expect_json(4);
     assert_eq!(
         [&result["missing_backups"], &result["unconfirmed_requests"]],
@@ -226,18 +161,6 @@ fn codename_is_not_ready_while_a_request_has_no_receipt() {
     source.run(&["outbox", "--search"]).expect_json(0);
     assert_eq!(source.run(&["codename"]).expect_json(0)["unconfirmed_requests"], json!([]));
     ui.get("codename").expect(200, ">Ready<");
-}
-
-#[test]
-fn send_does_not_exit_with_0_unless_its_backup_has_a_receipt_too() {
-    let denying = DenyingCluster::launch();
-    let source = denying.cluster.create_client("source");
-    // The second answer is the backup's, unless they share a slot and its random due time is earlier.
-    wait_until("a saved request has a backup without a receipt", || {
-        denying.denials.store(0b10, SeqCst);
-        let sent = source.run(&["send", REPORTER, "--temporary", "--note", "tip"]).expect_json(4);
-        sent["outcome"] == "saved" && sent["is_backed_up"] == false
-    });
 }
 
 #[cfg(target_os = "linux")]

@@ -12,10 +12,7 @@ use rustix::{
     termios::{LocalModes, Winsize, tcgetattr, tcsetwinsize},
 };
 
-use crate::{
-    harness::{QcfCommand, TestCluster, wait_until},
-    sending::DenyingCluster,
-};
+use crate::harness::{QcfCommand, TestCluster, wait_until};
 
 const REPORTER: &str = "ada@news.example";
 /// Runs the command, and then shows the first line that a shell would read after it.
@@ -306,9 +303,9 @@ fn repeated_send_that_asks_restores_no_draft_that_was_deleted_edited_or_sent() {
 
 #[test]
 fn resend_that_asks_sends_no_entry_that_was_deleted() {
-    let denying = DenyingCluster::launch();
-    let source = denying.cluster.create_client("source");
-    let id = denying.send_without_receipt(&source, "tip");
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let id = source.send_without_receipt(REPORTER, "tip");
     let mut terminal = Terminal::spawn(source.build_command(&["send", "--draft", &id]), 80);
     terminal.wait_for_text("[y/N]");
     source.run(&["delete", &id]).expect_json(0);
@@ -320,10 +317,10 @@ fn resend_that_asks_sends_no_entry_that_was_deleted() {
 
 #[test]
 fn resend_that_asks_twice_neither_sends_nor_keeps_an_entry_that_was_deleted() {
-    let denying = DenyingCluster::launch();
+    let cluster = TestCluster::launch(4);
     for (index, answer) in ["y\n", "n\n"].into_iter().enumerate() {
-        let source = denying.cluster.create_client(&format!("source-{index}"));
-        let id = denying.send_without_receipt(&source, "tip");
+        let source = cluster.create_client(&format!("source-{index}"));
+        let id = source.send_without_receipt(REPORTER, "tip");
         let resend = source.build_command(&["send", "ada@gmial.com", "--draft", &id]);
         let mut terminal = Terminal::spawn(resend, 80);
         terminal.wait_for_text("[y/N]");
@@ -341,13 +338,13 @@ fn resend_that_asks_twice_neither_sends_nor_keeps_an_entry_that_was_deleted() {
 #[test]
 fn deletion_during_an_edit_sends_nothing_and_keeps_only_a_new_note() {
     use qcf_client::{Draft, Recipient};
-    let denying = DenyingCluster::launch();
+    let cluster = TestCluster::launch(4);
     let cases = [("new text", false), ("old text", false), ("new text", true), ("old text", true)];
     for (index, (typed_note, is_resend)) in cases.into_iter().enumerate() {
-        let source = denying.cluster.create_client(&format!("source-{index}"));
+        let source = cluster.create_client(&format!("source-{index}"));
         let profile = source.open_client().get_profile().clone();
         let id = if is_resend {
-            denying.send_without_receipt(&source, "old text")
+            source.send_without_receipt(REPORTER, "old text")
         } else {
             let recipient = Recipient::Address { address: REPORTER.into(), is_named: false };
             let draft = Draft::new(recipient, "old text");
@@ -446,9 +443,9 @@ fn wipe_during_the_prompt_for_the_address_ends_a_send_or_a_restore() {
 
 #[test]
 fn resend_that_asks_does_not_repeat_what_another_has_sent_meanwhile() {
-    let denying = DenyingCluster::launch();
-    let source = denying.cluster.create_client("source");
-    let id = denying.send_without_receipt(&source, "tip");
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let id = source.send_without_receipt(REPORTER, "tip");
     let arguments = ["send", "ada@gmial.com", "--draft", &id, "--no-wait", "--yes"];
     let mut terminal = Terminal::spawn(source.build_command(&arguments[..5]), 80);
     terminal.wait_for_text("[y/N]");
@@ -466,9 +463,9 @@ fn resend_that_asks_does_not_repeat_what_another_has_sent_meanwhile() {
 /// journal/bug-reclient-2.md
 #[test]
 fn resend_that_asks_does_not_repeat_what_another_has_sent_and_deleted_meanwhile() {
-    let denying = DenyingCluster::launch();
-    let source = denying.cluster.create_client("source");
-    let id = denying.send_without_receipt(&source, "tip");
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let id = source.send_without_receipt(REPORTER, "tip");
     let arguments = ["send", "ada@gmial.com", "--draft", &id, "--no-wait", "--yes"];
     let mut terminal = Terminal::spawn(source.build_command(&arguments[..5]), 80);
     terminal.wait_for_text("[y/N]");

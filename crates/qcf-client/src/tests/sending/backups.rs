@@ -126,7 +126,7 @@ async fn request_whose_upload_was_interrupted_is_accepted_with_its_backup_or_ref
         assert_eq!(list_unconfirmed_ids(), []);
         let status = source.get_profile().get_outbox_entry(&id).unwrap().unwrap().status;
         assert_eq!(
-            (status.is_agreed(), status == SendStatus::Refused),
+            (status.is_accepted(), status == SendStatus::Refused),
             (is_slot_open, !is_slot_open)
         );
         simulation.advance_time(u64::from(SLOT_S) * 1000);

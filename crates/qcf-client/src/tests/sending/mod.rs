@@ -2,6 +2,7 @@
 
 mod backups;
 mod collection;
+mod earlier_releases;
 mod explanations;
 mod locks;
 mod suspensions;
@@ -107,13 +108,7 @@ async fn send_reports_each_step_and_collects_its_receipt_on_a_new_connection_whe
     use SendProgress::{Accepted, Connecting, Uploading, Working};
     assert!(matches!(
         steps.lock()[..],
-        [
-            Connecting,
-            ..,
-            Working { percent: 100 },
-            Uploading { .. },
-            Accepted { is_agreed: true, .. }
-        ]
+        [Connecting, .., Working { percent: 100 }, Uploading { .. }, Accepted { .. }]
     ));
     let mut calls = simulation.take_calls();
     calls.dedup_by_key(|call| (call.operation, call.is_upload()));
@@ -219,7 +214,7 @@ async fn request_without_a_receipt_still_gets_its_reply() {
 #[tokio::test(start_paused = true)]
 async fn slots_with_little_cover_cause_a_warning() {
     let user = User::new(&Simulation::with_slots(4, 150));
-    let expected = Some(PrivacyWarning::LittleCover { slot_s: 150, cover_mean: 1.0 });
+    let expected = Some(PrivacyWarning::ShortSlots { slot_s: 150, cover_mean: 1.0 });
     assert_eq!(user.get_privacy_warning(), expected);
     assert_eq!(send_without_waiting(&user).await.privacy_warning, expected);
 }

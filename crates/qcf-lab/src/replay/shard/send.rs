@@ -130,7 +130,6 @@ pub(super) fn encrypt_note(
     recipient: &Address,
     note: &Note,
 ) -> (LogId, Record) {
-    let (submission, _) =
-        RecordBuilder::for_mixing_slot(network, slot).create_request(recipient, note);
+    let (submission, _) = RecordBuilder::new(network, slot).create_request(recipient, note);
     (submission.log, submission.record)
 }

@@ -1,13 +1,9 @@
 //! The options that set network parameters, at the founding and in a change.
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-};
+use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
-use qcf_io::files::{MAX_SETTINGS_FILE_SIZE, read_text_file};
 use qcf_protocol::{Address, Layout, MixDescriptor, Parameters, address::canonicalize_domain};
 
 #[derive(Args)]
@@ -34,12 +30,6 @@ pub struct ParameterArguments {
     /// Remove an intake address
     #[arg(long, value_name = "ADDRESS")]
     remove_intake_address: Vec<Address>,
-    /// Before the upgrade to mixing by the servers: list a separate mix, or update its address
-    #[arg(long, hide = true, value_name = "DESCRIPTOR")]
-    mix: Vec<PathBuf>,
-    /// Before that upgrade: give a mix no more slots; it stays reachable while it holds answers
-    #[arg(long, hide = true, value_name = "NAME")]
-    remove_mix: Vec<String>,
     /// The length of a slot [default at the founding: 1200]
     #[arg(long, value_name = "SECONDS")]
     slot_s: Option<u32>,
@@ -60,15 +50,6 @@ pub struct ParameterArguments {
 impl ParameterArguments {
     pub fn get_mailbox_bits(&self) -> Option<u8> {
         self.mailbox_bits
-    }
-
-    /// Returns whether the options edit the separate mixes of `current`, and leave one. Every other
-    /// change makes the servers mix.
-    pub fn keeps_separate_mix(&self, current: &Parameters) -> bool {
-        let is_kept = |mix: &MixDescriptor| !self.remove_mix.contains(&mix.name);
-        !current.is_legacy()
-            && (!self.mix.is_empty()
-                || (!self.remove_mix.is_empty() && current.mixes.iter().any(is_kept)))
     }
 
     /// Edits `parameters`. Mailbox bits and desks change in `first_period` and all later periods.
@@ -92,30 +73,6 @@ impl ParameterArguments {
         }
         if self.mailbox_bits.is_some() || !self.desk.is_empty() || !self.remove_desk.is_empty() {
             self.edit_layouts(parameters, first_period)?;
-        }
-        ensure!(
-            !parameters.has_server_mixing || (self.mix.is_empty() && self.remove_mix.is_empty()),
-            "--mix and --remove-mix do not apply: this network's servers mix, and it has no separate mix"
-        );
-        self.edit_mixes(&mut parameters.mixes)
-    }
-
-    fn edit_mixes(&self, mixes: &mut Vec<MixDescriptor>) -> Result<()> {
-        for name in &self.remove_mix {
-            let names = Vec::from_iter(mixes.iter().map(|mix| &mix.name));
-            let index = names.iter().position(|listed| *listed == name);
-            let index = index.with_context(|| {
-                format!("cannot remove mix {name:?}: the listed mixes are {names:?}")
-            })?;
-            mixes.remove(index);
-        }
-        for path in &self.mix {
-            let descriptor = load_mix_descriptor(path)
-                .with_context(|| format!("cannot load the mix descriptor {}", path.display()))?;
-            match mixes.iter_mut().find(|mix| mix.identity_key == descriptor.identity_key) {
-                Some(mix) => *mix = descriptor,
-                None => mixes.push(descriptor),
-            }
         }
         Ok(())
     }
@@ -190,18 +147,6 @@ pub fn describe_parameters(parameters: &Parameters) -> Vec<String> {
         lines.extend(desks.iter().map(|desk| format!("{prefix}, desk: {}", desk.as_str())));
     }
     lines
-}
-
-/// Returns what operators must know before they accept a network with one separate mix.
-pub fn describe_mix_shortage(parameters: &Parameters) -> Option<String> {
-    (parameters.mixes.len() == 1)
-        .then(|| "Only one mix is listed: it alone can link a sender to a mailbox.".into())
-}
-
-fn load_mix_descriptor(path: &Path) -> Result<MixDescriptor> {
-    let descriptor: MixDescriptor = toml::from_str(&read_text_file(path, MAX_SETTINGS_FILE_SIZE)?)?;
-    descriptor.validate()?;
-    Ok(descriptor)
 }
 
 fn edit_set<T: Ord + Clone>(

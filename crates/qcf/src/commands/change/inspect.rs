@@ -5,10 +5,7 @@ use qcf_protocol::{Descriptor, Network, Parameters};
 use serde_json::json;
 
 use crate::{
-    commands::ceremony::{
-        describe_server,
-        parameters::{describe_mix_shortage, describe_parameters},
-    },
+    commands::ceremony::{describe_server, parameters::describe_parameters},
     describe::format_time,
     outcome::{CommandResult, OrBadInput, Report},
 };
@@ -52,7 +49,6 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
         vec![format!("Proposal for epoch {} of network {}", proposal.epoch, network.get_id())];
     lines.extend(removed.iter().map(|line| format!("- {line}")));
     lines.extend(added.iter().map(|line| format!("+ {line}")));
-    lines.extend(describe_mix_shortage(&proposal.parameters));
     lines.extend(describe_upgrade(&current.parameters, &proposal.parameters));
     if let Some(servers) = &proposal.descriptors {
         lines.push(format!("A ceremony reshares the master key to {} servers.", servers.len()));

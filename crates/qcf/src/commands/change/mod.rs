@@ -256,11 +256,7 @@ fn submit_file(
         let time = format_time(network.get_schedule().start_ms + history.offset_ms);
         lines.push(format!("Its slot settings apply from slot {}, at {time}.", history.first_slot));
     }
-    if !config.parameters.has_server_mixing {
-        lines.extend(history.draining_mixes.iter().map(|mix| {
-            format!("Keep mix {} running until {}.", mix.descriptor.name, format_time(mix.end_ms))
-        }));
-    } else if !network.get_config().parameters.has_server_mixing {
+    if config.parameters.has_server_mixing && !network.get_config().parameters.has_server_mixing {
         lines.push("The servers now mix, and take sends once they have generated a key.".into());
     }
     Ok(Report::new(json!({ "epoch": epoch, "roster_version": version }), lines.join("\n")))

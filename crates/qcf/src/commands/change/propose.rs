@@ -99,7 +99,7 @@ impl Arguments {
         let current = &network.get_config().parameters;
         let mut parameters = current.clone();
         let schedule = network.get_schedule();
-        if !current.has_server_mixing && !self.parameters.keeps_separate_mix(current) {
+        if !current.has_server_mixing {
             parameters = parameters.with_server_mixing(match current.is_legacy() {
                 true => SlotSettings::get_default(schedule.period_ms),
                 false => current.get_slot_settings().upgrade_cover(schedule.period_ms),

@@ -6,7 +6,6 @@ use qcf_client::{
     Profile, ProfileError, ProfileErrorKind, Recipient, SearchResult, SendStatus,
     explanation::{
         SAVED_COPY_TEXT, describe_entry, describe_search_result, describe_status, get_status_name,
-        is_from_before_upgrade,
     },
 };
 use serde_json::{Value, json};
@@ -97,7 +96,6 @@ pub fn get_named_option(draft: &Draft) -> &'static str {
 async fn collect_receipts(client: &Client) -> Result<(), Error> {
     let cause = match client.collect_receipts().await {
         Ok(None) => return Ok(()),
-        Ok(Some(_)) if has_only_sends_from_before_upgrade(client)? => return Ok(()),
         Ok(Some(error)) => error.to_string(),
         Err(Error::Profile(
             error @ ProfileError {
@@ -110,14 +108,6 @@ async fn collect_receipts(client: &Client) -> Result<(), Error> {
         "the pending receipts could not be collected, so run this command again: {cause}"
     ));
     Ok(())
-}
-
-/// Repeating the collection would not help such sends, and their entries say what does.
-fn has_only_sends_from_before_upgrade(client: &Client) -> Result<bool, Error> {
-    let (network, entries) = (client.get_core().get_network(), client.get_profile().list_outbox()?);
-    let mut pending =
-        entries.iter().filter(|it| it.status.get_pending_receipt().is_some()).peekable();
-    Ok(pending.peek().is_some() && pending.all(|it| is_from_before_upgrade(&it.status, &network)))
 }
 
 async fn search_entries(
@@ -212,8 +202,7 @@ fn render_entry(entry: &OutboxEntry, details: &EntryDetails, network: &Network) 
         _ => ("unknown", None, format!("\n  {explanation}")),
     };
     let search_text = details.search_result.and_then(describe_search_result);
-    let is_searchable = matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable)
-        || is_from_before_upgrade(&entry.status, network);
+    let is_searchable = matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable);
     let advice = search_text.clone().or_else(|| is_searchable.then(|| format_search_command(&id)));
     detail.extend(advice.map(|advice| format!("\n  {advice}")));
     if details.backup_status == Some(BackupStatus::Missing) {

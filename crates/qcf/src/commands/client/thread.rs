@@ -63,11 +63,11 @@ pub fn format_sent_note(sent: &SentNote) -> String {
     format!(
         "You wrote to {recipient} ({})\n  id {}{}\n{}",
         match sent.status {
-            Some(SendStatus::Accepted(_)) if sent.is_agreed => "accepted, and awaiting its receipt",
+            Some(SendStatus::Accepted(_)) => "accepted, and awaiting its receipt",
             Some(SendStatus::AcceptedWithoutReceipt) => "accepted",
             Some(SendStatus::Incomplete) => "incomplete: see `qcf outbox`",
             None if sent.is_agreed => "accepted, and restored",
-            Some(SendStatus::Uploading(..) | SendStatus::Accepted(_)) => {
+            Some(SendStatus::Uploading(..)) => {
                 "awaiting its receipt: see `qcf outbox`"
             }
             None => "restored, without its outcome",

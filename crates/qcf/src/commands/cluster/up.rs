@@ -44,10 +44,6 @@ pub struct Arguments {
     /// The number of relays, 1 to 8 [default: 3]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
-    /// Run 1 to 8 separate mixes, as release 0.3 did, and do not upgrade a cluster that has them. It
-    /// is only for their own tests; see `journal/upgrade-to-server-mixing.md`.
-    #[arg(long, hide = true, value_name = "N")]
-    mixes: Option<usize>,
     /// The length of a slot, after whose end a request gets its receipt [default: 1]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_S)))]
     slot_s: Option<u32>,
@@ -80,7 +76,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let mut cluster = arguments.directory.open()?;
         let spec = arguments.override_spec(cluster.get_spec().clone()).or_bad_input()?;
         arguments.check_restart(&cluster, &spec).or_bad_input()?;
-        if cluster.needs_upgrade() && arguments.mixes.is_none() {
+        if cluster.needs_upgrade() {
             if cluster.is_running()? {
                 cluster.drain_mixes(observe)?;
                 cluster.stop()?;
@@ -105,10 +101,6 @@ pub fn run(arguments: Arguments) -> CommandResult {
             arguments.relays.unwrap_or(DEFAULT_RELAY_COUNT),
         )
         .or_bad_input()?;
-        let topology = match arguments.mixes {
-            Some(mix_count) => topology.with_mixes(mix_count).or_bad_input()?,
-            None => topology,
-        };
         let spec = arguments.override_spec(ClusterSpec::default()).or_bad_input()?;
         (Cluster::create(directory, spec, topology).or_bad_input()?, ports)
     };
@@ -172,12 +164,11 @@ impl Arguments {
     /// Fails if an option contradicts the existing `cluster`.
     fn check_restart(&self, cluster: &Cluster, requested: &ClusterSpec) -> Result<()> {
         let (spec, topology) = (cluster.get_spec(), cluster.get_topology());
-        let (base_port, mix_count) = (topology.get_base_port(), topology.mixes.len());
+        let base_port = topology.get_base_port();
         let lacks_slots = spec.parameters.is_legacy();
         for (option, matches) in [
             ("--servers", self.servers.is_none_or(|count| count == topology.servers.len())),
             ("--relays", self.relays.is_none_or(|count| count == topology.relays.len())),
-            ("--mixes", self.mixes.is_none_or(|count| count == mix_count)),
             (
                 "--slot-s",
                 lacks_slots || requested.slot_settings.slot_s == spec.slot_settings.slot_s,

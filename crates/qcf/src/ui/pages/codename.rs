@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
 use qcf_client::{
-    Address, BackupStatus, Codename, Error, Freshness, InputError, RestoreReport,
+    Address, Codename, Error, Freshness, InputError, RestoreReport,
     explanation::{describe_codename, describe_empty_restore},
 };
 use serde::Deserialize;
@@ -49,29 +49,22 @@ pub async fn start_backups(app: AppState) -> PageResult {
 pub async fn show_codename(app: AppState) -> PageResult {
     let failure = app.backup_lock.try_lock().map(|failure| failure.clone());
     let has_running_call = failure.is_err() || app.drafts.has_running_send();
-    let read_state = app.use_profile(|profile| {
-        let unfinished = profile.list_unfinished_sends()?;
-        let statuses = unfinished.missing_backup_ids.iter().map(|id| profile.get_backup_status(id));
-        let statuses = statuses.collect::<Result<Vec<_>, _>>()?;
-        Ok((profile.has_codename()?, statuses, unfinished))
-    });
-    let (true, missing_statuses, unfinished) = read_state.await? else {
+    let read_state = app.use_profile(|it| Ok((it.has_codename()?, it.list_unfinished_sends()?)));
+    let (true, unfinished) = read_state.await? else {
         return Ok(Redirect::to("profile").into_response());
     };
     let has_sending_draft = !unfinished.sending_draft_ids.is_empty();
     let (is_running, unconfirmed) =
         (has_sending_draft || has_running_call, unfinished.unconfirmed_entries);
     let words = app.client.get_codename().await?.to_words();
-    let missing_count = missing_statuses.len();
-    // The background fetches collect these receipts.
-    let is_accepted = missing_statuses.iter().all(|it| *it == Some(BackupStatus::Accepted));
+    let missing_count = unfinished.missing_backup_ids.len();
     let has_pending_request =
         unconfirmed.iter().any(|it| it.status.get_pending_receipt().is_some());
     // With short slots, a running backup waits until a restore finds it.
     let is_waiting = has_sending_draft
         || failure.is_err()
         || has_pending_request
-        || ((is_running || is_accepted) && missing_count > 0);
+        || (is_running && missing_count > 0);
     let content = html! {
         .heading { h1 { "Your codename" } }
         p.status role="status" {
@@ -81,8 +74,6 @@ pub async fn show_codename(app: AppState) -> PageResult {
                 (render_badge(Tone::Caution, "Unconfirmed")) " There is no receipt for " (unconfirmed.len()) " of your requests, which may not have arrived. Do not wipe the profile yet: see " a href="sent" { "Sent" } "."
             } @else if is_running {
                 (render_badge(Tone::Neutral, "Backing up")) " This takes as long as a send. Keep qcf ui running until this says Ready."
-            } @else if is_accepted {
-                (render_badge(Tone::Neutral, "Awaiting receipts")) " The network has the backups of " (missing_count) " of your requests, and has not saved them yet. Keep qcf ui running until this says Ready."
             } @else {
                 (render_badge(Tone::Caution, "Incomplete")) " It may not restore " (missing_count) " of your requests: the backup has no receipt."
             }

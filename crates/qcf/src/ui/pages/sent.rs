@@ -11,7 +11,7 @@ use qcf_client::{
     BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
     SearchResult, SendStatus, SentNote, SessionKey,
     explanation::{
-        FOLLOW_UP_LOSS_TEXT, describe_entry, describe_reply_retention, describe_search,
+        FOLLOW_UP_LOSS_TEXT, describe_entry, describe_reply_retention, 
         describe_search_result, get_status_name,
     },
 };
@@ -36,7 +36,7 @@ use crate::{
 
 /// Every 30 s at the default slot length.
 const REFRESHES_PER_SLOT: u64 = 40;
-/// A search is offered for a receipt that is this late.
+/// The page says that a receipt is late after this delay.
 const OVERDUE_DELAY_MS: u64 = 20_000;
 /// While only a backup is unfinished.
 const BACKUP_REFRESH_INTERVAL_S: u64 = 2;
@@ -223,11 +223,6 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                 _ if entry.status.is_accepted() && !entry.is_reply() => p.hint { "Replies appear in your " a href="./" { "inbox" } " and can come for 30 days. " (describe_reply_retention(&app.client.get_core().get_network())) },
                 _ => {}
             }
-            @if is_overdue && !entry.status.awaits_manifest() {
-                h2 { "If the receipt does not come" }
-                p.hint { (describe_search(&app.client.get_core().get_network())) }
-                (search_button)
-            }
             @if backup_status == Some(BackupStatus::Missing) { p { a href="codename" { "Your codename may not restore this yet" } } }
             @if let Some(session_key) = &entry.session_key { (render_session_key(session_key)) }
             details {
@@ -290,10 +285,10 @@ impl ShownEntry {
     }
 }
 
-/// Either clock suffices, since this only decides whether the page offers a search. What a quorum has
-/// accepted needs none, however late it is.
+/// Either clock suffices, since this only decides a text. What a quorum has accepted arrives, however
+/// late it is.
 async fn is_receipt_overdue(app: &AppState, status: &SendStatus) -> Result<bool, PageError> {
-    let Some(pending) = status.get_pending_receipt().filter(|_| !status.is_agreed()) else {
+    let Some(pending) = status.get_pending_receipt().filter(|_| !status.is_accepted()) else {
         return Ok(false);
     };
     let agreed_ms = app.use_profile(|it| Ok(it.get_completeness()?.latest_time_ms)).await?;
@@ -321,8 +316,7 @@ pub fn render_status_badge(status: &SendStatus, backup_status: Option<BackupStat
         SendStatus::Saved(_) => Tone::Good,
         SendStatus::Refused => Tone::Danger,
         status if !status.is_accepted_with(backup_status) => Tone::Caution,
-        status if status.is_agreed() => Tone::Good,
-        _ => Tone::Neutral,
+        _ => Tone::Good,
     };
     render_badge(tone, get_status_name(status, backup_status))
 }
@@ -348,7 +342,6 @@ fn refresh_while_pending(app: &AppState, response: Response, entries: &[ShownEnt
         (_, Some(BackupStatus::Missing)) if app.drafts.has_running_send() => {
             Some(BACKUP_REFRESH_INTERVAL_S)
         }
-        (_, Some(BackupStatus::Accepted)) => Some(BACKUP_REFRESH_INTERVAL_S),
         _ => None,
     };
     match entries.iter().filter_map(get_interval_s).min() {

@@ -1,31 +1,68 @@
-//! Upgrades of running networks with separate mixes. `fixtures/upgrade.rs` has one that needs no mix.
+//! Upgrades of running networks that list separate mixes. `fixtures/upgrade.rs` has those that releases stored.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    thread,
+};
 
 use serde_json::json;
 
 use crate::{
     changes::{approve_proposal, run_in_cluster},
-    harness::TestCluster,
+    harness::{TestCluster, run_qcf},
 };
 
 const ADDRESS: &str = "ada@news.example";
 
 #[test]
-fn up_delivers_the_sends_in_the_mixes_before_it_stops_them() {
-    let cluster = TestCluster::create_with_mixes(4, 2, |spec| spec.slot_settings.slot_s = 6);
-    cluster.start_all();
-    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
-    reporter.register(ADDRESS);
-    source.run(&["send", ADDRESS, "--note", "in a mix", "--no-wait"]).expect_json(4);
-    assert_eq!(cluster.run_cluster_command(&["up"]).expect_json(0)["mixes"], json!([]));
-    assert!(cluster.list_mixes().iter().all(|mix| !mix.is_running().unwrap()));
-    assert_eq!(reporter.fetch_notes(), ["in a mix"]);
+fn up_stops_nothing_until_the_mixes_have_delivered_their_sends() {
+    let mix_admin = TcpListener::bind("127.0.0.1:0").unwrap();
+    let cluster = TestCluster::launch_before_upgrade(1, mix_admin.local_addr().unwrap());
+    let server = cluster.get_server(0).unwrap();
+    let old_pid = server.get_pid().unwrap();
+    let mix = thread::spawn(move || {
+        [(1, 0), (0, 500), (0, 0)].map(|(envelope_count, age_ms)| {
+            let (mut stream, _) = mix_admin.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let pid = server.get_pid().unwrap();
+            let status = json!({ "pending_envelopes": envelope_count, "backlog_age_ms": age_ms });
+            write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}").unwrap();
+            pid
+        })
+    });
+    let status = cluster.run_cluster_command(&["up"]).expect_json(0);
+    assert!(mix.is_finished(), "the launcher has not waited for the mix");
+    assert_eq!(mix.join().unwrap(), [old_pid; 3]);
+    assert!(status["servers"][0]["pid"] != json!(old_pid) && status["mixes"] == json!([]));
+    cluster.create_client("source").send(ADDRESS, "upgraded");
     cluster.run_cluster_command(&["up"]).expect_error(2, "already running");
 }
 
 #[test]
-fn proposal_without_options_makes_the_servers_mix_with_the_new_default_slot() {
-    let cluster = TestCluster::create_with_mixes(4, 2, |spec| spec.slot_settings.slot_s = 600);
-    cluster.start_all();
+fn removed_arguments_name_the_upgrade() {
+    for arguments in [
+        &["mix", "--config", "mix.toml"][..],
+        &["change", "propose", "--remove-mix", "mix-0"],
+        &["change", "propose", "--mix=mix.toml"],
+        &["cluster", "up", "--mixes", "4"],
+        &["status", "--probe-mixes"],
+    ] {
+        run_qcf(arguments).expect_error(2, "\"Upgrade from 0.3\" in docs/operations.md");
+    }
+}
+
+#[test]
+fn sends_are_refused_until_a_proposal_without_options_makes_the_servers_mix() {
+    let mix_admin = TcpListener::bind("127.0.0.1:0").unwrap();
+    let cluster = TestCluster::launch_before_upgrade(600, mix_admin.local_addr().unwrap());
+    let source = cluster.create_client("source");
+    let refusal = source.run(&["send", ADDRESS, "--note", "tip"]).expect_json(3);
+    assert!(refusal["reason"].as_str().unwrap().contains("finish its upgrade"), "{refusal}");
+    assert_eq!(source.run(&["outbox"]).expect_json(0)["drafts"][0]["note"], "tip");
+    let status = source.build_command(&["status"]).run_text();
+    assert!(status.stdout.contains("until `qcf change propose` makes"), "{status:?}");
+
     let apply_change = |options: &str| {
         let propose = format!("change propose --output proposal.toml {options}");
         let proposal = run_in_cluster(&cluster, &propose).expect_json(0);
@@ -37,13 +74,10 @@ fn proposal_without_options_makes_the_servers_mix_with_the_new_default_slot() {
     for expected in ["mixing: by the servers", "slot: 1200 s"] {
         assert!(added.contains(&json!(expected)), "{added:?}");
     }
-    cluster.list_mixes().iter().for_each(|mix| mix.kill().unwrap());
 
     // Its network file is the founding's, and its slot still has 600 s.
-    let sent =
-        cluster.create_client("source").run(&["send", ADDRESS, "--note", "tip", "--no-wait"]);
+    let sent = source.run(&["send", "--draft", refusal["draft_id"].as_str().unwrap(), "--no-wait"]);
     assert!(!sent.stderr.contains("too short"), "{sent:?}");
     assert!(sent.expect_json(4)["signers"].as_array().unwrap().len() >= 3);
     run_in_cluster(&cluster, "change propose").expect_error(2, "change nothing");
-    run_in_cluster(&cluster, "change propose --remove-mix mix-0").expect_error(2, "servers mix");
 }

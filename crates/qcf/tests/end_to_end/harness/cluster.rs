@@ -2,16 +2,19 @@
 
 use std::{
     fs::{self, File},
+    net::SocketAddr,
     ops::Deref,
     path::{Path, PathBuf},
     thread,
 };
 
 use qcf::cluster::{
-    Cleanup, Cluster, ClusterSpec, Guard, PortRange, Program, ServerState, Topology, kill_processes,
+    Cleanup, Cluster, ClusterSpec, Endpoint, Guard, MixEndpoints, PortRange, Program, ServerState,
+    Topology, kill_processes,
 };
+use qcf_ceremony::{Document, Founding};
 use qcf_client::{Client, Network, Profile};
-use qcf_protocol::Parameters;
+use qcf_protocol::{Parameters, testing::create_mixes};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -102,23 +105,6 @@ impl TestCluster {
 
     /// Starts nothing, so that the test can edit the configuration before [`Self::start_all`].
     pub fn create(server_count: usize, edit_spec: impl FnOnce(&mut ClusterSpec)) -> Self {
-        Self::create_with_topology(server_count, |topology| topology, edit_spec)
-    }
-
-    /// Like [`Self::create`], for the tests of the separate mixes.
-    pub fn create_with_mixes(
-        server_count: usize,
-        mix_count: usize,
-        edit_spec: impl FnOnce(&mut ClusterSpec),
-    ) -> Self {
-        Self::create_with_topology(server_count, |it| it.with_mixes(mix_count).unwrap(), edit_spec)
-    }
-
-    fn create_with_topology(
-        server_count: usize,
-        edit_topology: impl FnOnce(Topology) -> Topology,
-        edit_spec: impl FnOnce(&mut ClusterSpec),
-    ) -> Self {
         let slot = ClusterSlot::acquire(server_count);
         let mut spec = ClusterSpec {
             relay_delay_ms: 0,
@@ -128,9 +114,29 @@ impl TestCluster {
         };
         edit_spec(&mut spec);
         let topology = Topology::on_loopback(slot.get_base_port(), server_count, RELAY_COUNT);
-        let topology = edit_topology(topology.unwrap());
-        let cluster = Cluster::create(slot.get_directory(), spec, topology).unwrap();
+        let cluster = Cluster::create(slot.get_directory(), spec, topology.unwrap()).unwrap();
         Self { cluster, slot }
+    }
+
+    /// Starts 4 servers with the parameters that release 0.3 founded a cluster with. No mix runs, and
+    /// `mix_admin` is the admin endpoint of the one in the manifest.
+    pub fn launch_before_upgrade(slot_s: u32, mix_admin: SocketAddr) -> Self {
+        let mut cluster = Self::create(4, |spec| spec.slot_settings.slot_s = slot_s);
+        let (layout, spec) = (cluster.get_layout(), cluster.get_spec());
+        let mut founding = Founding::load(&layout.get_founding_file()).unwrap();
+        founding.parameters = founding.parameters.with_mixes(create_mixes(2), spec.slot_settings);
+        founding.save(&layout.get_founding_file()).unwrap();
+        let path = layout.get_root().join("cluster.toml");
+        let mut manifest: toml::Table =
+            toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+        manifest["spec"]["parameters"] = toml::Value::try_from(&founding.parameters).unwrap();
+        let gateway = Endpoint { listen: mix_admin, advertised: mix_admin.to_string() };
+        let mixes = [MixEndpoints { gateway, admin: mix_admin }];
+        manifest["topology"]["mixes"] = toml::Value::try_from(mixes).unwrap();
+        fs::write(&path, toml::to_string(&manifest).unwrap()).unwrap();
+        cluster.cluster = Cluster::open(layout.get_root()).unwrap();
+        cluster.start_all();
+        cluster
     }
 
     /// Starts every stopped process and waits until all servers are active.
@@ -227,6 +233,15 @@ impl TestClient {
     #[track_caller]
     pub fn send(&self, address: &str, note: &str) -> Value {
         self.run(&["send", address, "--note", note]).expect_json(0)
+    }
+
+    /// Returns the id of a request that has arrived, and whose outcome is unknown to its sender.
+    #[track_caller]
+    pub fn send_without_receipt(&self, address: &str, note: &str) -> String {
+        let id = self.send(address, note)["id"].as_str().unwrap().to_owned();
+        let profile = Profile::open(&self.profile, None).unwrap();
+        profile.forget_outcome(&profile.find_id(&id).unwrap()).unwrap();
+        id
     }
 
     /// Asserts that the fetch is fresh, and returns the notes of the new requests and replies.

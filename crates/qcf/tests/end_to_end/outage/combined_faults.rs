@@ -33,13 +33,10 @@ fn forty_servers_serve_without_13_and_a_relay_and_refuse_cleanly_without_14() {
 }
 
 #[test]
-fn default_slot_takes_a_send_on_a_slow_link_without_a_mix_a_relay_and_a_server() {
-    let cluster = TestCluster::create_with_mixes(4, 4, |spec| {
-        spec.slot_settings.slot_s = SlotSettings::SEPARATE_MIXES.slot_s;
+fn default_slot_takes_a_send_on_a_slow_link_without_a_relay_and_a_server() {
+    let cluster = TestCluster::launch_with(4, |spec| {
+        spec.slot_settings.slot_s = SlotSettings::DEFAULT.slot_s
     });
-    cluster.start_all();
-    // It is the exit of slot 0 and the entry of slot 1.
-    cluster.list_mixes()[1].kill().unwrap();
     cluster.list_relays()[0].kill().unwrap();
     cluster.kill_servers(&[0]);
 
@@ -48,6 +45,6 @@ fn default_slot_takes_a_send_on_a_slow_link_without_a_mix_a_relay_and_a_server()
     let sent = source.run(&["send", REPORTER, "--note", "tip", "--no-wait"]).expect_json(4);
     assert_eq!(sent["is_accepted"], true, "{sent}");
     let network = qcf_ceremony::load_network(&cluster.get_layout().get_network_file()).unwrap();
-    let due_slot = network.get_slot_at(sent["receipt_due_ms"].as_u64().unwrap()).unwrap();
-    assert_eq!(due_slot.number, 3, "the receipt of slot 2 is due in slot 3");
+    let due_slot = network.get_open_slots(sent["receipt_due_ms"].as_u64().unwrap()).start;
+    assert_eq!(due_slot, 1, "the receipt of slot 0 is due in slot 1");
 }

@@ -113,7 +113,7 @@ fn a_request_is_saved_at_the_position_where_its_recipient_reads_it_while_f_serve
         cluster.set_paused(3, true);
         let report = send_note(cluster, &sender, "first contact").await;
         let receipt = expect_receipt(&report);
-        assert!(matches!(report.privacy_warning, Some(PrivacyWarning::LittleCover { .. })));
+        assert!(matches!(report.privacy_warning, Some(PrivacyWarning::ShortSlots { .. })));
 
         let message = cluster.fetch_inbox(&recipient).await.messages.pop().unwrap();
         assert_eq!(

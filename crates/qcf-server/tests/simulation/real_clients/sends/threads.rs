@@ -29,7 +29,7 @@ fn a_codename_restores_a_request_with_its_reply_and_a_follow_up_continues_the_th
         let (reporter, source) = (create_recipient(cluster).await, cluster.create_user());
         let codename = cluster.run_client(TIMEOUT_MS, source.get_codename()).await.unwrap();
         let sent = send_without_waiting(cluster, &source, "tip").await;
-        assert_eq!((sent.is_accepted, sent.backup_status), (true, Some(BackupStatus::Agreed)));
+        assert_eq!((sent.is_accepted, sent.backup_status), (true, Some(BackupStatus::Accepted)));
         assert_eq!(cluster.run_client(TIMEOUT_MS, source.back_up_requests()).await.unwrap(), []);
         let request = fetch_last_message(cluster, &reporter).await;
         send_reply(cluster, &reporter, &request, "go on").await;

@@ -9,7 +9,7 @@ use qcf_client::{
 use crate::{
     commands::client::{
         context::convert_error,
-        outbox::{format_search_command, get_named_option},
+        outbox::{get_named_option},
     },
     describe::format_short_id,
     outcome::CommandError,
@@ -79,13 +79,6 @@ pub fn find_draft(profile: &Profile, prefix: &str) -> Result<DraftEdit, CommandE
         Some(status) if status.awaits_manifest() => {
             let error = InputError::DraftAlreadySent { record_id: id };
             return Err(CommandError::bad_input(anyhow!("{error}. `qcf outbox` shows its state.")));
-        }
-        Some(status) if status.get_pending_receipt().is_some() => {
-            let (error, command) =
-                (InputError::DraftAlreadySent { record_id: id }, format_search_command(&id));
-            return Err(CommandError::bad_input(anyhow!(
-                "{error}, and awaits its receipt. If that is late, {command}"
-            )));
         }
         _ => {}
     }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use qcf_client::{BackupStatus, Client, Draft, MAX_SHORT_SLOT_S, Outcome, Recipient};
+use qcf_client::{Client, Draft, MAX_SHORT_SLOT_S, Outcome, Recipient};
 use zeroize::Zeroizing;
 
 use self::{
@@ -233,7 +233,7 @@ impl CommonArguments {
     fn waits_for_receipt(&self, client: &Client, format: Format) -> bool {
         let network = client.get_core().get_network();
         let parameters = &network.get_config().parameters;
-        let is_slow = parameters.has_server_mixing && parameters.slot_s > MAX_SHORT_SLOT_S;
+        let is_slow = parameters.slot_s > MAX_SHORT_SLOT_S;
         let is_watched = format != Format::Json && io::stdout().is_terminal();
         !self.no_wait && (self.receipt.is_some() || !is_slow || !is_watched)
     }
@@ -283,14 +283,11 @@ impl CommonArguments {
         // For an accepted send of a temporary profile, the result has the one instruction.
         let is_only_accepted = report.is_accepted && matches!(report.outcome, Outcome::Unknown(_));
         if report.is_backed_up == Some(false) && !(is_temporary && is_only_accepted) {
-            print_warning(match (is_temporary, report.backup_status) {
-                (true, _) => {
+            print_warning(match is_temporary {
+                true => {
                     "the request's backup has no receipt; send the note again only if `qcf restore` never finds it"
                 }
-                (false, Some(BackupStatus::Accepted)) => {
-                    "the request's backup has no receipt yet; `qcf outbox` or `qcf codename` collects it"
-                }
-                (false, _) => "the request's backup has no receipt; `qcf codename` sends it again",
+                false => "the request's backup has no receipt; `qcf codename` sends it again",
             });
         }
         let output = create_report(

@@ -41,16 +41,13 @@ pub fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
     // `confirm_draft` has asked about several records.
     let options = SendOptions::default().with_several_records().with_progress(move |step| {
         progress.set_message(&step.to_string());
-        if let SendProgress::Accepted { receipt_due_ms, is_agreed, .. } = step
+        if let SendProgress::Accepted { receipt_due_ms, .. } = step
             && is_waiting
         {
-            let text = describe_accepted(is_agreed, receipt_due_ms);
+            let text = describe_accepted(receipt_due_ms);
             let advice = match is_temporary {
-                true => "After Ctrl-C, the note still travels, and you get no receipt.".to_owned(),
-                false => format!(
-                    "Ctrl-C is safe: `qcf outbox` collects it {}.",
-                    describe_collection_time(is_agreed)
-                ),
+                true => "After Ctrl-C, the note still travels, and you get no receipt.",
+                false => "Ctrl-C is safe: `qcf outbox` collects it later.",
             };
             progress.suspend(|| {
                 print_diagnostic(&format!("Accepted. {text}\nWaiting for the receipt. {advice}"))
@@ -58,11 +55,6 @@ pub fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
         }
     });
     if is_waiting { options } else { options.without_waiting() }
-}
-
-/// Returns when a receipt can be collected. Servers keep a manifest for as long as its records.
-fn describe_collection_time(is_agreed: bool) -> &'static str {
-    if is_agreed { "later" } else { "within 7 days" }
 }
 
 /// `codename` is that of a temporary profile, which keeps no draft and no outbox.
@@ -100,15 +92,10 @@ pub fn create_report(
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
             describe_refusal(refusal)
         ),
-        Outcome::Unknown(_) if codename.is_some() && report.is_accepted && signers.is_some() => {
+        Outcome::Unknown(_) if codename.is_some() && report.is_accepted => {
             format!(
                 "Accepted for {recipient}.\n{} You get no receipt.",
                 describe_outcome(report, network)
-            )
-        }
-        Outcome::Unknown(UnknownCause::NotAwaited) if codename.is_some() && report.is_accepted => {
-            format!(
-                "Accepted for {recipient}. The note still travels, and you get no receipt. Do not send it again."
             )
         }
         Outcome::Unknown(cause) if codename.is_some() => {
@@ -133,9 +120,9 @@ pub fn create_report(
             },
             describe_outcome(report, network),
             if report.is_accepted {
-                format!("collects the receipt {}", describe_collection_time(signers.is_some()))
+                "collects the receipt later"
             } else {
-                "continues the send, so run it soon".to_owned()
+                "continues the send, so run it soon"
             },
         ),
         Outcome::Unresolvable if report.is_incomplete => {
@@ -177,4 +164,40 @@ pub fn create_report(
         "bytes_received": report.traffic.bytes_received,
     });
     Report::new(json, text).with_exit(exit)
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_client::{
+        Client, Profile, Recipient,
+        transport::{Pooling, RelayTransport},
+    };
+    use qcf_protocol::ReceiptFile;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn saved_send_does_not_exit_with_0_unless_its_backup_is_saved_too() {
+        let network =
+            Network::parse(include_str!("../../../../../../vectors/network.toml")).unwrap();
+        let file = ReceiptFile::decode(include_bytes!("../../../../../../vectors/receipt.bin"));
+        let receipt = file.unwrap().proof.verify(&network).unwrap();
+        let core = qcf_client::Core::new(
+            network.clone(),
+            std::sync::Arc::new(RelayTransport::new(&[], Pooling::PerOperation)),
+            Default::default(),
+        );
+        let client = Client::new(core, Profile::open_temporary().unwrap()).unwrap();
+        let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
+        let (draft, options) = (Draft::new(recipient, "tip"), SendOptions::default());
+        let mut report = client.send_with_options(&draft, &options, async {}).await.unwrap();
+        report.outcome = Outcome::Saved(Box::new(receipt));
+        for (is_backed_up, expected) in [(false, Exit::Unknown), (true, Exit::Done)] {
+            report.is_backed_up = Some(is_backed_up);
+            let output = create_report(&report, &draft, Some("words"), &network);
+let json: serde_json::Value = serde_json::from_str(&output.json).unwrap();
+assert_eq!((&json["outcome"], output.exit), (&json!("saved"), expected));
+assert_eq!(json["is_backed_up"], is_backed_up);
+        }
+    }
 }
