@@ -193,7 +193,7 @@ mod tests {
         parameters.dkim_domains.insert("b\u{fc}cher.example".into());
         let founding = Founding {
             max_mailbox_bits: 11,
-            schedule: Schedule { start_ms: 0, period_ms: 1_000_000 },
+            schedule: Schedule { start_ms: 0, period_ms: 10_000_000 },
             parameters,
             relays: Vec::new(),
             servers,

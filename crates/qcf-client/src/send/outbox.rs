@@ -168,13 +168,13 @@ impl Profile {
         self.read(|it| Ok(it.get::<RecordCount>(id)?.map_or(1, |row| row.count.into())))
     }
 
-    /// Makes outbox entry `id` one that an earlier release has sent and got no receipt for.
+    /// Makes outbox entry `id` one that release 0.3 has left in a separate mix.
     #[cfg(any(test, feature = "testing"))]
     pub fn forget_outcome(&self, id: &Digest) -> Result<(), ProfileError> {
         self.write(|transaction| {
             let entry = transaction.get(id)?.expect("the outbox has the entry");
             transaction.put(&PendingId(*id))?;
-            transaction.put(&OutboxEntry { status: SendStatus::Unknown, ..entry })
+            transaction.put(&OutboxEntry { status: SendStatus::Unresolvable, ..entry })
         })
     }
 }
@@ -314,7 +314,7 @@ impl Transaction<'_> {
         for PendingBackup { id, request_id, status } in self.list()? {
             sends.push(PendingSend { id, entry_id: request_id, status });
         }
-        // Releases 0.2 and 0.3 have these rows for sends whose status is now unknown.
+        // Releases 0.2 and 0.3 have these rows for sends that will get no receipt.
         sends.retain(|send| send.status.awaits_manifest());
         Ok(sends)
     }

@@ -17,7 +17,7 @@ const MIX_ENVELOPE_SIZE: usize = 8 + 476;
 /// The state of a record. It goes from `Uploading` through `Accepted` to a [final](Self::is_final) one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SendStatus {
-    /// An earlier release sent the record, and got no receipt.
+    /// Release 0.1 sent the record, and got no receipt.
     /// [`Client::search_unknown_records`](crate::Client::search_unknown_records) tells the outcome.
     Unknown,
     /// The proof verified before it was stored.
@@ -70,7 +70,7 @@ enum StoredStatus {
     Saved(Box<ReceiptProof>),
     Refused,
     Unresolvable,
-    /// These two are only read. No mix is left to ask, so they are [`SendStatus::Unknown`].
+    /// These two are only read. No mix is left to ask, so they are [`SendStatus::Unresolvable`].
     MixUploading(Box<[u8; MIX_RECEIPT_SIZE + MIX_ENVELOPE_SIZE]>),
     MixAccepted(Box<[u8; MIX_RECEIPT_SIZE]>),
     /// Each with [`PendingReceipt::due_ms`].
@@ -209,13 +209,13 @@ impl BorshSerialize for SendStatus {
 impl BorshDeserialize for SendStatus {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(match StoredStatus::deserialize_reader(reader)? {
-            StoredStatus::Unknown
-            | StoredStatus::MixUploading(_)
-            | StoredStatus::MixAccepted(_) => Self::Unknown,
+            StoredStatus::Unknown => Self::Unknown,
             StoredStatus::Saved(proof) => Self::Saved(Box::new((*proof).into())),
             StoredStatus::SavedInManifest(proof) => Self::Saved(proof),
             StoredStatus::Refused => Self::Refused,
-            StoredStatus::Unresolvable => Self::Unresolvable,
+            StoredStatus::Unresolvable
+            | StoredStatus::MixUploading(_)
+            | StoredStatus::MixAccepted(_) => Self::Unresolvable,
             StoredStatus::AcceptedWithoutReceipt => Self::AcceptedWithoutReceipt,
             StoredStatus::Incomplete => Self::Incomplete,
             StoredStatus::ServersUploading(due_ms, state) => {

@@ -14,9 +14,7 @@ use qcf_protocol::{
     VerifyError,
 };
 
-use super::{
-    Core, Timing, epochs::EpochWitnesses, suspension::SuspensionMeter,
-};
+use super::{Core, Timing, epochs::EpochWitnesses, suspension::SuspensionMeter};
 use crate::transport::{
     ErrorKind, FirstRelay, OperationContext, TransportError, TransportResponse, TransportStream,
 };
@@ -266,7 +264,6 @@ impl Operation {
             + self.get_context().get_link_time()
             + self.state.suspension.get_suspended_time()
     }
-
 
     pub(super) fn add_link_time(&self, duration: Duration) {
         *self.state.setup_time.lock() += duration;

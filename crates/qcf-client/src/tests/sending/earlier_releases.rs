@@ -3,6 +3,7 @@
 use std::future::pending;
 
 use qcf_protocol::Submission;
+use tokio::time::Instant;
 
 use crate::{
     DraftStatus, Mailbox, Outcome, PrivacyWarning, SearchResult, SendOptions, SendStatus,
@@ -10,7 +11,7 @@ use crate::{
     read::Subscription,
     tests::{
         simulated_mixing::MixingBehavior,
-        simulation::Simulation,
+        simulation::{COMMIT_TIME, Simulation},
         thread_order::downgrade_profile,
         user::{DAY_MS, PERIOD_MS, User, create_draft, get_ada, list_notes},
     },
@@ -39,12 +40,13 @@ async fn network_before_its_upgrade_refuses_at_once_and_the_draft_leaves_after_i
     let (source, draft) = (User::new(&simulation), create_draft("note"));
     assert!(matches!(source.get_privacy_warning(), Some(PrivacyWarning::ShortSlots { .. })));
     assert_eq!(User::new(&Simulation::before_upgrade(SLOT_S)).get_privacy_warning(), None);
+    let start = Instant::now();
     let outcome = source.send_draft(&draft).await.unwrap().outcome;
     assert!(
         matches!(outcome, Outcome::Refused(Refusal::NoOffer(OfferError::NoMix))),
         "{outcome:?}"
     );
-    assert_eq!(simulation.take_calls().len(), 1);
+    assert!(start.elapsed() <= COMMIT_TIME, "{:?}", start.elapsed());
     assert_eq!(source.get_profile().list_drafts().unwrap(), std::slice::from_ref(&draft));
 
     simulation.change_parameters(|it| *it = it.clone().with_server_mixing(it.get_slot_settings()));
@@ -59,12 +61,12 @@ async fn search_refuses_a_lost_record_only_after_its_expiry_and_while_its_period
     let submission = send_into_mix(&simulation, &user).await;
     send_into_mix(&simulation, &late_user).await;
     simulation.take_calls();
-    assert_eq!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Unknown);
+    assert_eq!(user.resolve_outbox().await.unwrap()[0].status, SendStatus::Unresolvable);
     assert!(simulation.take_calls().is_empty());
 
     let expiry_ms = u64::from(submission.record.get_expiry_s()) * 1000;
     simulation.lock().ledger.time_ms = expiry_ms - 1000;
-    assert_eq!(search_status(&user).await, SendStatus::Unknown);
+    assert_eq!(search_status(&user).await, SendStatus::Unresolvable);
     simulation.lock().ledger.time_ms = expiry_ms + 1;
     assert_eq!(search_status(&user).await, SendStatus::Refused);
     let draft = user.get_profile().get_sent_draft(&submission.compute_id()).unwrap().unwrap();

@@ -11,8 +11,8 @@ use qcf_client::{
     BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
     SearchResult, SendStatus, SentNote, SessionKey,
     explanation::{
-        FOLLOW_UP_LOSS_TEXT, describe_entry, describe_reply_retention, 
-        describe_search_result, get_status_name,
+        FOLLOW_UP_LOSS_TEXT, describe_entry, describe_reply_retention, describe_search_result,
+        get_status_name,
     },
 };
 use serde::Deserialize;

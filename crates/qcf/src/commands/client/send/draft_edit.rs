@@ -7,10 +7,7 @@ use qcf_client::{
 };
 
 use crate::{
-    commands::client::{
-        context::convert_error,
-        outbox::{get_named_option},
-    },
+    commands::client::{context::convert_error, outbox::get_named_option},
     describe::format_short_id,
     outcome::CommandError,
 };

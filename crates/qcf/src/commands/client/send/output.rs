@@ -195,9 +195,9 @@ mod tests {
         for (is_backed_up, expected) in [(false, Exit::Unknown), (true, Exit::Done)] {
             report.is_backed_up = Some(is_backed_up);
             let output = create_report(&report, &draft, Some("words"), &network);
-let json: serde_json::Value = serde_json::from_str(&output.json).unwrap();
-assert_eq!((&json["outcome"], output.exit), (&json!("saved"), expected));
-assert_eq!(json["is_backed_up"], is_backed_up);
+            let json: serde_json::Value = serde_json::from_str(&output.json).unwrap();
+            assert_eq!((&json["outcome"], output.exit), (&json!("saved"), expected));
+            assert_eq!(json["is_backed_up"], is_backed_up);
         }
     }
 }
