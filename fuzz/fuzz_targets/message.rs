@@ -10,6 +10,7 @@ use qcf_protocol::{
     Address, EpochRange, GroupReceipts, LogId, Nonce, ReceiptFile, Record, RecordGroup, Request,
     Response,
     mixing::{Acceptance, ManifestRange, MixingRequest, MixingResponse},
+    registration::RevocationList,
 };
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -88,6 +89,9 @@ fn check_response(response: Response) {
         }
         Response::Mixing(response) => match *response {
             MixingResponse::Terms(terms) => _ = terms.verify(&NETWORK, &Nonce([0; 32])),
+            MixingResponse::Revocations(checkpoint, suffix) => {
+                _ = RevocationList::default().join_suffix(&suffix, &checkpoint.header)
+            }
             MixingResponse::Report(_) => {}
             MixingResponse::Accepted(Acceptance { state, .. })
             | MixingResponse::Manifests(ManifestRange { state, .. }) => {

@@ -23,13 +23,39 @@ pub fn build_challenge_mail(
     server_count: usize,
     time: SystemTime,
 ) -> Vec<u8> {
+    build_mail((sender, recipient), code, server_count, time, ("", ""))
+}
+
+/// Like [`build_challenge_mail`], for a registration that revokes the address's other devices.
+pub fn build_revoking_challenge_mail(
+    sender: &Address,
+    recipient: &Address,
+    code: &Code,
+    server_count: usize,
+    time: SystemTime,
+) -> Vec<u8> {
+    let warning = "
+These codes also REVOKE every other device of this address. Those devices
+can then read no new request until they register again, and anyone can
+see that this address uses qcf.
+";
+    build_mail((sender, recipient), code, server_count, time, (", revoking other devices", warning))
+}
+
+fn build_mail(
+    (sender, recipient): (&Address, &Address),
+    code: &Code,
+    server_count: usize,
+    time: SystemTime,
+    (subject_suffix, warning): (&str, &str),
+) -> Vec<u8> {
     let attempt = BASE32.encode(&code.tag);
     let server_index = code.server_index;
     let message = format!(
         "\
 From: qcf server {server_index} <{from}>
 To: <{to}>
-Subject: {SUBJECT_PREFIX} (attempt {attempt_prefix})
+Subject: {SUBJECT_PREFIX} (attempt {attempt_prefix}{subject_suffix})
 Date: {date}
 Message-ID: {message_id}
 In-Reply-To: <{attempt}@qcf.invalid>
@@ -44,7 +70,7 @@ Content-Type: text/plain; charset=utf-8
 Someone asked to register this email address with qcf, a service that
 lets people contact you privately. Each of its {server_count} independent servers
 sends one code; this one is from server {server_index}.
-
+{warning}
 If it was you: give this whole thread to your qcf app in one step. Paste
 the text, save the mails as files, or let the app read your mailbox.
 

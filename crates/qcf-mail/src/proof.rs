@@ -5,8 +5,8 @@ use std::time::SystemTime;
 use mail_parser::parsers::MessageStream;
 use mailparse::MailHeaderMap;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use qcf_protocol::address::Address;
 pub use qcf_protocol::registration::ProofError;
+use qcf_protocol::{address::Address, registration::is_revoking_digest};
 
 use crate::{code::BASE32, format_date};
 
@@ -24,8 +24,8 @@ pub(crate) const MAX_DECODED_HEADER_BYTES: usize = 2 << 10;
 const SUBJECT_PREFIX: &str = "qcf proof";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'@');
 
-/// The text of a proof. Its digest binds the address, the device key and the time; this crate
-/// gives no meaning to it.
+/// The text of a proof. Its digest binds the address, the device key and the time, and shows
+/// whether the registration revokes the other devices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProofText {
     pub digest: [u8; 32],
@@ -56,8 +56,12 @@ impl ProofText {
     }
 
     pub fn get_body(&self) -> String {
+        let revocation = match is_revoking_digest(&self.digest) {
+            true => "I revoke all my other devices.\r\n",
+            false => "",
+        };
         format!(
-            "I register my address with qcf on my own device.\r\n\
+            "I register my address with qcf on my own device.\r\n{revocation}\
              Nobody else asked me to send this.\r\n{}\r\n",
             BASE32.encode(&self.digest)
         )

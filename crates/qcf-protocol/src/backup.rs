@@ -1,5 +1,7 @@
 //! Backup records, from which a codename restores a request on another device.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
     Digest,
@@ -11,22 +13,25 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind,
-    codec::encode,
+    codec::{encode, read_value},
     constants::MAX_NOTE_SIZE,
     note::{NoteField, NotePart},
+    registration::Generation,
     reply::{MailboxPrefix, ReplyKey},
     thread::ThreadToken,
 };
 
 /// What the other fields of a [`RequestBackup`] leave of a record.
 const NOTE_FIELD_SIZE: usize = MAX_NOTE_SIZE - 88;
+/// Set in the encoded period of a backup whose token a generation follows.
+const GENERATION_FLAG: u32 = 1 << 31;
 
 /// Locates and opens the backups of one codename's requests to one recipient.
 #[derive(Clone, ZeroizeOnDrop)]
 pub struct BackupKey([u8; 32]);
 
 /// What a device needs to read the replies to a request, and to follow up.
-#[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+#[derive(Clone, ZeroizeOnDrop)]
 pub struct RequestBackup {
     /// The id of the request's record.
     #[zeroize(skip)]
@@ -35,30 +40,36 @@ pub struct RequestBackup {
     pub expiry_s: u32,
     request_scalar: [u8; 32],
     pub token: ThreadToken,
-    #[borsh(skip)]
+    /// That of the recipient. The encoding omits the fields after it.
+    #[zeroize(skip)]
+    generation: Option<Generation>,
     #[zeroize(skip)]
     pub note: BackupNote,
     /// Whether the request is accepted if this backup is: before it, or in the same submission.
-    #[borsh(skip)]
     pub is_accepted: bool,
     /// The mailbox that the request has named for its replies.
-    #[borsh(skip)]
     #[zeroize(skip)]
     pub reply_mailbox: Option<MailboxPrefix>,
 }
 
 /// As much of a note as its backup holds. A backup is one record, however long the note is.
 #[derive(Clone, Default)]
-pub struct BackupNote(NoteField);
+pub struct BackupNote {
+    field: NoteField,
+    /// What fits beside a generation.
+    short_field: NoteField,
+}
 
 impl BackupNote {
     /// Its duration depends on `text`, so call it before a connection is open.
     pub fn new(text: &str) -> Self {
-        Self(NoteField::from_excerpt(text, NOTE_FIELD_SIZE))
+        let [field, short_field] = [NOTE_FIELD_SIZE, NOTE_FIELD_SIZE - size_of::<Generation>()]
+            .map(|size| NoteField::from_excerpt(text, size));
+        Self { field, short_field }
     }
 
     pub fn to_text(&self) -> String {
-        NotePart::decode(self.0.as_bytes()).text
+        NotePart::decode(self.field.as_bytes()).text
     }
 }
 
@@ -90,7 +101,8 @@ impl BackupKey {
         let plaintext = record.open(&self.derive_secret(&record.get_point()), log)?;
         let mut body = plaintext.get_body();
         let mut backup = RequestBackup::deserialize(&mut body).ok()?;
-        backup.note = BackupNote(NoteField::from_bytes(body));
+        let field = NoteField::from_bytes(body);
+        backup.note = BackupNote { short_field: field.clone(), field };
         backup.reply_mailbox = plaintext.get_reply_mailbox();
         backup.is_accepted = plaintext.get_kind() == RecordKind::AcceptedBackup;
         (backup.is_accepted || plaintext.get_kind() == RecordKind::Backup).then_some(backup)
@@ -105,6 +117,7 @@ impl BackupKey {
             expiry_s: 0,
             request_scalar: *Ephemeral::from_seed(&derive_value("qcf-v1-decoy-seed")).as_bytes(),
             token: ThreadToken(Default::default()),
+            generation: None,
             note: BackupNote::default(),
             is_accepted: false,
             reply_mailbox: None,
@@ -133,6 +146,7 @@ impl RequestBackup {
             expiry_s,
             request_scalar,
             token,
+            generation: key.generation,
             note,
             is_accepted: false,
             reply_mailbox,
@@ -148,16 +162,44 @@ impl RequestBackup {
         expiry_s: u32,
     ) -> Option<ReplyKey> {
         let ephemeral = Ephemeral::from_bytes(&self.request_scalar).ok()?;
-        let identity = network.encode_identity(self.period, recipient);
+        let identity = network.encode_generation_identity(self.period, recipient, self.generation);
         let (_, secret) = network.get_master_public_key().encapsulate(&identity, &ephemeral);
-        Some(ReplyKey::from_request_inputs(&ephemeral, expiry_s, &secret, self.reply_mailbox))
+        let key = ReplyKey::from_request_inputs(&ephemeral, expiry_s, &secret, self.reply_mailbox);
+        Some(key.with_generation(self.generation))
     }
 
     fn to_plaintext(&self) -> Plaintext {
         let fields = Zeroizing::new(encode(self));
-        let body = Zeroizing::new([&fields, self.note.0.as_bytes()].concat());
+        let note =
+            if self.generation.is_some() { &self.note.short_field } else { &self.note.field };
+        let body = Zeroizing::new([&fields, note.as_bytes()].concat());
         let kind = if self.is_accepted { RecordKind::AcceptedBackup } else { RecordKind::Backup };
         let plaintext = Plaintext::new(kind, &body).expect("the note was truncated to fit");
         plaintext.with_reply_mailbox(self.reply_mailbox)
+    }
+}
+
+impl BorshSerialize for RequestBackup {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let period = self.period | self.generation.map_or(0, |_| GENERATION_FLAG);
+        (self.id, period, self.expiry_s, &self.request_scalar, &self.token).serialize(writer)?;
+        self.generation.map_or(Ok(()), |generation| generation.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for RequestBackup {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, period, expiry_s, request_scalar, token): (_, u32, _, _, _) = read_value(reader)?;
+        Ok(Self {
+            id,
+            period: period & !GENERATION_FLAG,
+            expiry_s,
+            request_scalar,
+            token,
+            generation: (period & GENERATION_FLAG != 0).then(|| read_value(reader)).transpose()?,
+            note: BackupNote::default(),
+            is_accepted: false,
+            reply_mailbox: None,
+        })
     }
 }

@@ -19,11 +19,14 @@ use crate::{
     constants::PROTOCOL_VERSION,
     delay::Delay,
     error::{Field, require_equal},
+    registration::RevocationHead,
 };
 
 /// Starts the encoding of a header with a delay. It is no version, so a header without a delay keeps the
 /// encoding, and so the digest, that earlier releases gave it.
 const DELAY_MARKER: u8 = u8::MAX;
+/// The same for a header with revocations. It precedes the marker of a delay.
+const REVOCATIONS_MARKER: u8 = u8::MAX - 1;
 
 /// Commits to a block's body and to the state after the block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +56,9 @@ pub struct Header {
     pub period_roots: Vec<Digest>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delay: Option<Delay>,
+    /// Present from the network's first revocation on. It tells every reader whether its list is current.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revocations: Option<RevocationHead>,
 }
 
 /// What a vote in one view says.
@@ -94,6 +100,9 @@ impl Header {
 
 impl BorshSerialize for Header {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(head) = &self.revocations {
+            borsh::to_writer(&mut *writer, &(REVOCATIONS_MARKER, head))?;
+        }
         if let Some(delay) = &self.delay {
             borsh::to_writer(&mut *writer, &(DELAY_MARKER, delay))?;
         }
@@ -111,7 +120,11 @@ impl BorshSerialize for Header {
 
 impl BorshDeserialize for Header {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (delay, version) = match read_value(reader)? {
+        let (revocations, marker) = match read_value(reader)? {
+            REVOCATIONS_MARKER => (Some(read_value(reader)?), read_value(reader)?),
+            marker => (None, marker),
+        };
+        let (delay, version) = match marker {
             DELAY_MARKER => (Some(read_value(reader)?), read_value(reader)?),
             version => (None, version),
         };
@@ -128,6 +141,7 @@ impl BorshDeserialize for Header {
             control_digest: read_value(reader)?,
             period_roots: read_value(reader)?,
             delay,
+            revocations,
         })
     }
 }

@@ -29,6 +29,23 @@ pub fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> 
     T::deserialize_reader(reader)
 }
 
+/// Writes an optional last field. Without it, the value keeps the encoding that it had before that field
+/// existed. For `#[borsh(serialize_with)]`.
+pub fn write_trailing<T: BorshSerialize>(
+    value: &Option<T>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    if value.is_some() { value.serialize(writer) } else { Ok(()) }
+}
+
+/// Reverses [`write_trailing`]. Nothing may follow in `reader`.
+pub fn read_trailing<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
+    // An absent tag reads as `None`.
+    let mut tag = [0];
+    let _ = reader.read(&mut tag)?;
+    read_value(&mut tag.chain(reader))
+}
+
 /// Reads the length of a list, and refuses one above `max_length`.
 pub fn read_length(reader: &mut impl Read, max_length: usize) -> io::Result<usize> {
     match u32::deserialize_reader(reader)? as usize {

@@ -18,6 +18,7 @@ use crate::{
     constants::{MAX_NOTE_SIZE, PROTOCOL_VERSION, RECORD_SIZE, SLOT_LIFETIME_MS},
     error::{Field, require, require_equal},
     merkle::hash_leaf,
+    registration::Generation,
     reply::MailboxPrefix,
 };
 
@@ -135,8 +136,7 @@ impl Plaintext {
 }
 
 impl Record {
-    /// Encrypts to `address` in the period of `log`. Returns the secret shared with the recipient
-    /// too.
+    /// Like [`Self::encrypt_for_generation`], to an address that has revoked no device.
     pub fn encrypt(
         network: &Network,
         address: &Address,
@@ -145,7 +145,20 @@ impl Record {
         ephemeral: &Ephemeral,
         plaintext: &Plaintext,
     ) -> (Self, SharedSecret) {
-        let identity = network.encode_identity(log.period, address);
+        Self::encrypt_for_generation(network, (address, None), log, expiry_s, ephemeral, plaintext)
+    }
+
+    /// Encrypts to `address` under its `generation`, in the period of `log`. Returns the secret shared
+    /// with the recipient too.
+    pub fn encrypt_for_generation(
+        network: &Network,
+        (address, generation): (&Address, Option<Generation>),
+        log: LogId,
+        expiry_s: u32,
+        ephemeral: &Ephemeral,
+        plaintext: &Plaintext,
+    ) -> (Self, SharedSecret) {
+        let identity = network.encode_generation_identity(log.period, address, generation);
         let (point, secret) = network.get_master_public_key().encapsulate(&identity, ephemeral);
         (Self::seal(&secret, &point, log, expiry_s, plaintext), secret)
     }

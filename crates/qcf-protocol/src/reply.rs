@@ -17,8 +17,10 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     LogId, MailboxSelector, Plaintext, Record, RecordKind,
+    codec::{read_trailing, write_trailing},
     constants::{MAX_EXPIRY_STEP_S, MAX_EXPIRY_STEPS, MAX_MAILBOX_BITS, SLOT_LIFETIME_MS},
     note::PartLink,
+    registration::Generation,
     thread::ThreadToken,
 };
 
@@ -55,6 +57,10 @@ pub struct ReplyCapability {
 pub struct ReplyKey {
     capability: ReplyCapability,
     request_scalar: [u8; 32],
+    /// That of the recipient, which a backup needs. Because of it, a key must end its stored row.
+    #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+    #[zeroize(skip)]
+    pub(crate) generation: Option<Generation>,
 }
 
 impl MailboxPrefix {
@@ -215,7 +221,13 @@ impl BorshDeserialize for ReplyCapability {
 impl ReplyKey {
     /// `ephemeral` is the one that the request of `capability` was encrypted with.
     pub fn new(capability: ReplyCapability, ephemeral: &Ephemeral) -> Self {
-        Self { capability, request_scalar: *ephemeral.as_bytes() }
+        Self { capability, request_scalar: *ephemeral.as_bytes(), generation: None }
+    }
+
+    /// `generation` is the one that the request was encrypted under.
+    pub fn with_generation(mut self, generation: Option<Generation>) -> Self {
+        self.generation = generation;
+        self
     }
 
     /// Returns the scalar and the expiry of the request.

@@ -162,6 +162,7 @@ impl TestNetwork {
             time_s: claim.time_s,
             signature: multisig::aggregate(&tokens).expect("the tokens are valid points"),
             signers: (0..tokens.len() as u16).collect(),
+            scope: claim.scope,
         }
     }
 
@@ -228,6 +229,7 @@ impl TestNetwork {
                 .map_or(Digest([0; 32]), |it| it.compute_control_digest()),
             period_roots,
             delay: None,
+            revocations: None,
         });
         (
             Heads { checkpoint, proofs },

@@ -34,6 +34,7 @@ impl Fixture {
         let (sender, device_key) =
             (parse_address("ada@news.example"), ed25519::SigningKey::from_bytes(&[1; 32]));
         let claim = Claim {
+            scope: Default::default(),
             address: sender.clone(),
             device_key: device_key.get_public_key(),
             time_s: to_seconds(test.time_ms),
@@ -42,6 +43,7 @@ impl Fixture {
         let tokens: Vec<_> =
             test.servers[13..].iter().map(|server| server.signing_key.sign(&message)).collect();
         let certificate = OwnershipCertificate {
+            scope: Default::default(),
             roster_version: 0,
             device_key: claim.device_key,
             time_s: claim.time_s,

@@ -10,7 +10,7 @@ use qcf_protocol::{
     mailbox::split_into_pages,
     mixing::{
         Acceptance, BatchId, EnvelopeContent, EnvelopeSubmission, ManifestEntry, ManifestPart,
-        SealingSecret, VerifiedSendTerms, get_manifest_log,
+        SealingSecret, TermsRequest, VerifiedSendTerms, get_manifest_log,
     },
     record::compute_record_id,
 };
@@ -51,7 +51,11 @@ impl Cluster {
     /// Asks one server. Returns `None` if it does not answer in time, or there is no key.
     pub async fn request_send_terms(&mut self) -> Option<VerifiedSendTerms> {
         let (nonce, replica) = (Nonce(self.rng.random()), self.choose_serving_replica());
-        let terms = self.run_request(async { replica?.get_send_terms(nonce).await.ok() }).await??;
+        let terms = self
+            .run_request(async {
+                replica?.get_send_terms(TermsRequest { nonce, revocation_start: 0 }).await.ok()
+            })
+            .await??;
         let terms = terms.verify(&self.network, &nonce).unwrap();
         (!terms.get_view().get_view().keys.is_empty()).then_some(terms)
     }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{
     Address, Network, Roster, Schedule, ServerIndex,
-    registration::{Claim, CodeMac, DeviceName, PostedNotice, to_seconds},
+    registration::{Claim, ClaimScope, CodeMac, DeviceName, PostedNotice, to_seconds},
 };
 use zeroize::ZeroizeOnDrop;
 
@@ -124,6 +124,7 @@ impl Attempt {
                 address: address.clone(),
                 device_key: device_key.get_public_key(),
                 time_s,
+                scope: ClaimScope::default(),
             },
             device_seed: DeviceSeed(*device_key.to_bytes()),
             is_challenged: false,

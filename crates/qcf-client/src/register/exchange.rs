@@ -57,7 +57,8 @@ impl Session<'_> {
         wait_until(self.state, |state| state.attempt.notice.is_some()).await;
         let Some(notice) = self.state.borrow().attempt.notice.clone() else { return };
         let (sealing_key, signature) = self.signed_sealing_key;
-        let request = ShareRequest { token, notice, sealing_key, signature };
+        let request =
+            ShareRequest { token, notice, sealing_key, signature, history: self.history.clone() };
         match self.call_until_answered(index, Step::CollectShares(Box::new(request))).await {
             RegistrationResponse::Shares(sealed) => drop(shares.send((index, sealed))),
             response => self.record_failure(index, &response),
@@ -104,7 +105,9 @@ impl Session<'_> {
             self.edit_server(index, |server| server.timeout_count += u32::from(result.is_none()));
         }
         match result? {
-            Ok(Response::Registration(RegistrationResponse::Refused(Refusal::OutdatedEpoch))) => {
+            Ok(Response::Registration(RegistrationResponse::Refused(
+                Refusal::OutdatedEpoch | Refusal::OtherGeneration,
+            ))) => {
                 self.later_epoch_servers.send_if_modified(|servers| servers.insert(index));
                 None
             }

@@ -16,7 +16,7 @@ use qcf_crypto::{
 use qcf_protocol::{
     Network, ServerIndex,
     archive::ARCHIVE_FLAG,
-    registration::{Claim, PostedNotice, ShareRequest, to_seconds},
+    registration::{Claim, Generation, PostedNotice, ShareRequest, to_seconds},
     roster::get_fault_limit,
 };
 use tokio::sync::{mpsc, watch};
@@ -53,6 +53,8 @@ pub(super) struct Session<'a> {
     pub state: &'a watch::Sender<State>,
     pub network: Arc<Network>,
     pub claim: Claim,
+    /// The generations of the address whose keys the claim earns.
+    pub history: Vec<Generation>,
     pub opening_key: Arc<OpeningKey>,
     pub signed_sealing_key: (SealingKey, ed25519::Signature),
     pub challenges: Challenges,
@@ -109,6 +111,7 @@ impl<'a> Session<'a> {
             operation,
             state,
             network,
+            history: Vec::new(),
             claim,
             opening_key: Arc::new(opening_key),
             signed_sealing_key: (sealing_key, signature),

@@ -26,7 +26,7 @@ impl Session<'_> {
         tables: &[u32],
     ) -> Result<Arc<ShareVerifier>, VerifyError> {
         let network = self.network.clone();
-        let identities = self.claim.encode_table_identities(&network, tables);
+        let identities = self.claim.encode_table_identities(&network, tables, &self.history);
         run_blocking(move || {
             let polynomial = PublicPolynomial::decode(&network.get_config().roster.polynomial)?;
             Ok(Arc::new(ShareVerifier::new(polynomial, &identities, &mut rand::rng())))

@@ -37,6 +37,7 @@ impl Session<'_> {
             time_s: self.claim.time_s,
             signature: multisig::aggregate(valid_tokens.iter().map(|(_, token)| token))?,
             signers: valid_tokens.iter().map(|(index, _)| *index).collect(),
+            scope: self.claim.scope,
         })
     }
 

@@ -16,7 +16,8 @@ use qcf_protocol::{
         Acceptance, BEACON_INTERVAL_MS, BatchId, ENVELOPE_RECORD_COUNT, Envelope, EnvelopeProof,
         EnvelopeSubmission, KeyAnnouncement, MANIFEST_PART_ENTRY_COUNT, ManifestEntry,
         ManifestPart, ManifestRange, MixingProof, MixingRequest, MixingResponse, MixingSlot,
-        MixingView, SendTerms, SlotKey, StoredEnvelope, TableKind, WorkBeacon, get_manifest_log,
+        MixingView, SendTerms, SlotKey, StoredEnvelope, TableKind, TermsRequest, WorkBeacon,
+        get_manifest_log,
     },
 };
 
@@ -109,9 +110,10 @@ impl State {
         request: &MixingRequest,
     ) -> Result<MixingResponse, Rejection> {
         match request {
-            MixingRequest::Terms(nonce) => {
+            MixingRequest::Terms(TermsRequest { nonce, .. }) => {
                 let (checkpoint, state, nonce_proof) = self.certify_view(nonce);
                 Ok(MixingResponse::Terms(SendTerms {
+                    revocations: Default::default(),
                     checkpoint,
                     nonce_proof,
                     state,
@@ -121,7 +123,9 @@ impl State {
             MixingRequest::Submit(submission) => {
                 self.accept(submission).map(MixingResponse::Accepted)
             }
-            MixingRequest::Report(_) => Err(Rejection::Unavailable),
+            MixingRequest::Report(_)
+            | MixingRequest::ListRevocations(_)
+            | MixingRequest::Revoke { .. } => Err(Rejection::Unavailable),
             MixingRequest::FindManifests { first, last } => {
                 let slot = self.get_slot(first.slot);
                 self.ledger.time_ms = self.ledger.time_ms.max(slot.end_ms);

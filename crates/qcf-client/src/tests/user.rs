@@ -83,6 +83,7 @@ impl Simulation {
         let ledger = &self.lock().ledger;
         let device_key = ed25519::SigningKey::generate(&mut rand::rng());
         let claim = Claim {
+            scope: Default::default(),
             address: address.clone(),
             device_key: device_key.get_public_key(),
             time_s: to_seconds(ledger.time_ms),

@@ -83,7 +83,8 @@ impl Experiment<'_> {
     fn create_challenge(&self, address: &Address, time_s: u32) -> Result<Request> {
         let network = &self.cluster.network;
         let device_key = ed25519::SigningKey::generate(&mut rand::rng()).get_public_key();
-        let claim = Claim { address: address.clone(), device_key, time_s };
+        let claim =
+            Claim { address: address.clone(), device_key, time_s, scope: Default::default() };
         let difficulty = network.get_config().parameters.challenge_difficulty;
         let work = Work::solve(&claim.compute_work_challenge(network, time_s), difficulty, || {
             ControlFlow::Continue(())

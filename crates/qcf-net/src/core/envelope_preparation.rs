@@ -9,6 +9,7 @@ use qcf_protocol::{
         BEACON_INTERVAL_MS, EnvelopeContent, MixingSlot, SealingSecret, SentSubmission, SlotKey,
         WORK_LIFETIME_MS, WorkBeacon,
     },
+    registration::RevocationList,
 };
 use tokio::time::{Instant, sleep};
 
@@ -40,6 +41,7 @@ pub struct WorkPool {
 /// Slots that are open for long enough, with the work for each envelope of a submission.
 pub struct SubmissionPlan {
     checkpoint: FreshCheckpoint,
+    revocations: RevocationList,
     /// One for each record, like `solutions`.
     slot_keys: Vec<SlotKey>,
     beacon: WorkBeacon,
@@ -77,8 +79,15 @@ impl Operation {
                     check_slot_ends(&slot_keys, max_end_ms)?;
                     slot_keys.resize(shape.record_count, slot_keys[shape.slot_count - 1]);
                     let solutions = pool.solutions.drain(..shape.record_count).collect();
-                    let checkpoint = terms.checkpoint;
-                    return Ok(SubmissionPlan { checkpoint, slot_keys, beacon, solutions });
+                    let (revocations, checkpoint) =
+                        (terms.get_revocations().clone(), terms.checkpoint);
+                    return Ok(SubmissionPlan {
+                        checkpoint,
+                        revocations,
+                        slot_keys,
+                        beacon,
+                        solutions,
+                    });
                 }
                 _ => lead = upload_time - start,
             }
@@ -129,6 +138,11 @@ impl SubmissionPlan {
         &self.checkpoint
     }
 
+    /// Returns the list of the checkpoint, under which the records must be encrypted.
+    pub fn get_revocations(&self) -> &RevocationList {
+        &self.revocations
+    }
+
     /// Returns the slot of each record.
     pub fn list_slots(&self) -> Vec<MixingSlot> {
         self.slot_keys.iter().map(|slot_key| slot_key.slot).collect()
@@ -136,7 +150,7 @@ impl SubmissionPlan {
 
     /// Each of `records` has the period and the expiry of its slot, and has been in no other envelope.
     pub fn seal(self, records: Vec<(LogId, Record)>) -> (FreshCheckpoint, SentSubmission) {
-        let Self { checkpoint, slot_keys, beacon, solutions } = self;
+        let Self { checkpoint, slot_keys, beacon, solutions, .. } = self;
         assert_eq!(records.len(), slot_keys.len(), "the plan is for another number of records");
         let contents = slot_keys.into_iter().zip(solutions).zip(records);
         let contents = contents.map(|((slot_key, (secret, work)), (log, record))| {

@@ -5,8 +5,10 @@ use std::time::Duration;
 use qcf_protocol::{
     Nonce, Request, Response, ServerIndex,
     mixing::{
-        MixingRequest, MixingResponse, SentSubmission, SlotKey, VerifiedSendTerms, WorkBeacon,
+        MixingRequest, MixingResponse, SentSubmission, SlotKey, TermsRequest, VerifiedSendTerms,
+        WorkBeacon,
     },
+    registration::RevocationList,
 };
 use rand::RngExt;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -36,6 +38,10 @@ pub struct FreshTerms {
 impl FreshTerms {
     pub fn get_beacon(&self) -> WorkBeacon {
         self.terms.get_view().get_view().beacon
+    }
+
+    pub fn get_revocations(&self) -> &RevocationList {
+        self.terms.get_revocations()
     }
 
     pub fn has_key(&self) -> bool {
@@ -76,9 +82,19 @@ impl FreshTerms {
 impl Operation {
     /// The request is the same for every sender and recipient.
     pub async fn get_send_terms(&self) -> Result<FreshTerms, TimeoutError> {
+        self.get_terms_beyond(&RevocationList::default()).await
+    }
+
+    /// Like [`Self::get_send_terms`], without the revocations that the client's reads have brought. It is
+    /// for a call that also reads, and so shows how many those are already.
+    pub async fn get_sync_terms(&self) -> Result<FreshTerms, TimeoutError> {
+        self.get_terms_beyond(&self.core.get_revocations()).await
+    }
+
+    async fn get_terms_beyond(&self, known: &RevocationList) -> Result<FreshTerms, TimeoutError> {
         loop {
             let watch = self.state.suspension.start_watch();
-            let attempt = |server| self.request_terms(server);
+            let attempt = |server| self.request_terms(server, known);
             let (_, terms) = self.run_hedged("a fresh checkpoint", COMMIT_DELAY, attempt).await?;
             // A response that waited through a suspension would make agreed time lag by as much.
             if !watch.was_suspended() {
@@ -144,18 +160,23 @@ impl Operation {
         result?.1.ok_or(SendFailure::SlotClosed)
     }
 
-    async fn request_terms(&self, server: ServerIndex) -> Result<FreshTerms, Fault> {
+    async fn request_terms(
+        &self,
+        server: ServerIndex,
+        known: &RevocationList,
+    ) -> Result<FreshTerms, Fault> {
         // Each call has its own nonce, so that servers cannot match the calls of one client by it.
         let (nonce, start) = (Nonce(rand::rng().random()), Instant::now());
         let sleep_meter = SleepMeter::start();
+        let request = TermsRequest { nonce, revocation_start: known.get_suffix_start() };
         let response =
-            self.call(server, &Request::Mixing(Box::new(MixingRequest::Terms(nonce)))).await?;
+            self.call(server, &Request::Mixing(Box::new(MixingRequest::Terms(request)))).await?;
         let MixingResponse::Terms(terms) = to_mixing_response(response)? else {
             return Err(Fault::UNEXPECTED_RESPONSE);
         };
         let checkpoint = self.verify_checkpoint(server, &terms.checkpoint).await?;
         let nonce_proof = terms.nonce_proof.clone();
-        let terms = terms.verify_under(checkpoint, &nonce)?;
+        let terms = terms.verify_under(checkpoint, &nonce, known)?;
         let checkpoint = FreshCheckpoint::from_view(
             self.get_network(),
             terms.get_view(),

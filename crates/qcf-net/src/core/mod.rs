@@ -23,6 +23,7 @@ mod operation;
 mod outcome;
 mod picker;
 mod read;
+mod revocations;
 mod submit;
 mod suspension;
 mod timing;
@@ -64,6 +65,7 @@ struct State {
     transport: Arc<dyn Transport>,
     timing: Timing,
     certificates: CertificateCache,
+    revocations: revocations::RevocationCache,
     /// Seeds the choice of servers and delays. Keys and nonces never come from it.
     schedule_rng: Mutex<StdRng>,
 }
@@ -78,6 +80,7 @@ impl Core {
                 transport,
                 timing,
                 certificates: CertificateCache::default(),
+                revocations: Default::default(),
                 schedule_rng: Mutex::new(StdRng::from_rng(&mut rand::rng())),
             }),
             None,

@@ -12,12 +12,13 @@ use super::{
 use crate::{
     Checkpoint, HeadProof, Network, Nonce, NonceProof, VerifiedCheckpoint, VerifyError,
     error::require,
+    registration::{Revocation, RevocationList, RevocationSuffix},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MixingRequest {
     /// Answered with [`MixingResponse::Terms`] once a checkpoint holds the nonce.
-    Terms(Nonce),
+    Terms(TermsRequest),
     /// Answered with [`MixingResponse::Accepted`] once a checkpoint holds the envelopes. Repeating it
     /// is safe.
     Submit(EnvelopeSubmission),
@@ -26,6 +27,11 @@ pub enum MixingRequest {
     FindManifests { first: BatchId, last: BatchId },
     /// Answered at once with [`MixingResponse::Report`], by a server whose latest epoch is this one.
     Report(u64),
+    /// Asks for the revocations after this many. Answered at once with [`MixingResponse::Revocations`].
+    ListRevocations(u32),
+    /// Answered like [`Self::ListRevocations`] of `start`, once the list no longer takes `revocation`: it
+    /// holds it, or refuses it for a reason that the client can compute. Repeating it is safe.
+    Revoke { revocation: Box<Revocation>, start: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +40,14 @@ pub enum MixingResponse {
     Accepted(Acceptance),
     Manifests(ManifestRange),
     Report(MixingReport),
+    Revocations(Checkpoint, RevocationSuffix),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TermsRequest {
+    pub nonce: Nonce,
+    /// The revocations that the terms may omit.
+    pub revocation_start: u32,
 }
 
 /// What a sender needs to create an envelope. It is the same for every recipient.
@@ -44,12 +58,14 @@ pub struct SendTerms {
     pub state: MixingProof,
     /// One for each announcement of `state`.
     pub keys: Vec<EncryptionKey>,
+    pub revocations: RevocationSuffix,
 }
 
 #[derive(Clone, Debug)]
 pub struct VerifiedSendTerms {
     view: VerifiedMixingView,
     keys: Vec<EncryptionKey>,
+    revocations: RevocationList,
 }
 
 /// The server's latest state, and its claim of where the requested manifests are. A reader checks that
@@ -65,34 +81,41 @@ pub struct ManifestRange {
 }
 
 impl SendTerms {
-    /// Verifies that the terms are newer than `nonce`.
+    /// Verifies that the terms are newer than `nonce`, and omit no revocation.
     pub fn verify(
         self,
         network: &Network,
         nonce: &Nonce,
     ) -> Result<VerifiedSendTerms, VerifyError> {
         let checkpoint = self.checkpoint.clone().verify(network)?;
-        self.verify_under(checkpoint, nonce)
+        self.verify_under(checkpoint, nonce, &RevocationList::default())
     }
 
-    /// Like [`Self::verify`]. `checkpoint` is the verified form of these terms' own.
+    /// Like [`Self::verify`]. `checkpoint` is the verified form of these terms' own. They
+    /// may omit the `known` revocations.
     pub fn verify_under(
         self,
         checkpoint: VerifiedCheckpoint,
         nonce: &Nonce,
+        known: &RevocationList,
     ) -> Result<VerifiedSendTerms, VerifyError> {
         self.nonce_proof.verify(nonce, &checkpoint)?;
+        let revocations = known.join_suffix(&self.revocations, checkpoint.get_header())?;
         let view = self.state.verify(checkpoint)?;
         let announced = view.get_view().keys.iter().map(|announcement| announcement.key_digest);
         let is_announced = announced.eq(self.keys.iter().map(KeyAnnouncement::hash_key));
         require(is_announced, MixingError::WrongSubject)?;
-        Ok(VerifiedSendTerms { view, keys: self.keys })
+        Ok(VerifiedSendTerms { view, keys: self.keys, revocations })
     }
 }
 
 impl VerifiedSendTerms {
     pub fn get_view(&self) -> &VerifiedMixingView {
         &self.view
+    }
+
+    pub fn get_revocations(&self) -> &RevocationList {
+        &self.revocations
     }
 
     /// Returns the slots whose keys these terms fix.

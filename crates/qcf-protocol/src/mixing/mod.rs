@@ -23,7 +23,9 @@ pub use envelope::{
 pub use manifest::{MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart};
 pub use manifest_progress::{ManifestProgress, ManifestQuery};
 pub use manifest_reader::{Manifest, ManifestReader, ManifestState};
-pub use message::{ManifestRange, MixingRequest, MixingResponse, SendTerms, VerifiedSendTerms};
+pub use message::{
+    ManifestRange, MixingRequest, MixingResponse, SendTerms, TermsRequest, VerifiedSendTerms,
+};
 pub use qcf_mixnet::SealingSecret;
 pub use receipt::{ManifestProof, OpenedEnvelope};
 pub use report::{BatchProgress, BatchStage, MixingReport, ProofKind};
@@ -36,7 +38,7 @@ pub use transaction::{
     SliceCertificate, SliceResult, Statement, Transaction,
 };
 
-use crate::{ServerIndex, roster::get_fault_limit};
+use crate::{ServerIndex, registration::RevocationError, roster::get_fault_limit};
 
 /// A block starts a new [`WorkBeacon`] in each interval of this length.
 pub const BEACON_INTERVAL_MS: u64 = 10 * 60 * 1000;
@@ -89,6 +91,10 @@ pub enum MixingError {
     RecordNotListed,
     #[error("the receipt lacks the record's envelope, so it convinces only its sender")]
     MissingEnvelope,
+    #[error(transparent)]
+    Revocation(#[from] RevocationError),
+    #[error("the list of revocations is not that of the checkpoint")]
+    WrongRevocationList,
 }
 
 /// Returns f + 1: the number of hops, of attesters, of dealers, and of shares that decrypt.

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Change, Network, Record, Roster, ServerIndex, Signers, VerifyError, codec::read_list,
-    constants::MAX_SERVER_COUNT, error::require,
+    constants::MAX_SERVER_COUNT, error::require, registration::Revocation,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +33,7 @@ pub enum Transaction {
     Statement(Box<SignedStatement>),
     /// A valid change of the roster. It starts the reshares that a block needs to apply that change.
     Handover(Box<Change>),
+    Revocation(Box<Revocation>),
 }
 
 /// Names one hop of a batch. The index after the last hop stands for the batch's decryption.

@@ -1,6 +1,9 @@
 //! What one registration attempt asks for, and the work that pays for its challenge mails.
 
-use std::ops::RangeInclusive;
+use std::{
+    io::{self, Read, Write},
+    ops::RangeInclusive,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
@@ -9,19 +12,26 @@ use qcf_crypto::{
     work::Work,
 };
 
-use super::{CLAIM_LIFETIME_S, FUTURE_PERIOD_COUNT, MAX_TIME_LEAD_S, Refusal, WORK_LIFETIME_S};
+use super::{
+    AddressDigests, CLAIM_LIFETIME_S, ClaimScope, FUTURE_PERIOD_COUNT, Generation, MAX_TIME_LEAD_S,
+    Refusal, WORK_LIFETIME_S, list_generation_keys,
+};
 use crate::{Address, Network, archive::list_archives};
+
+/// Ends the digest of a revoking claim, so that the email that names the digest can say what it does.
+const REVOKING_DIGEST_SUFFIX: &[u8; 6] = b"revoke";
 
 /// The statement that `device_key` belongs to the owner of `address`.
 ///
 /// The client fixes every field, so that all servers sign the same bytes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Claim {
     pub address: Address,
     /// New for each registration, so that a repeated one looks like a first.
     pub device_key: ed25519::PublicKey,
     /// Agreed time at the start of the registration, in Unix seconds.
     pub time_s: u32,
+    pub scope: ClaimScope,
 }
 
 /// One proof of work for the challenge mails of all servers.
@@ -32,7 +42,17 @@ pub struct ChallengeWork {
     pub work: Work,
 }
 
+/// Returns whether `digest` is that of a claim that revokes the other devices of its address.
+pub fn is_revoking_digest(digest: &[u8; 32]) -> bool {
+    digest.ends_with(REVOKING_DIGEST_SUFFIX)
+}
+
 impl Claim {
+    /// Returns the generation of the keys that this claim earns.
+    pub fn get_key_generation(&self) -> Option<Generation> {
+        self.scope.derive_key_generation(&self.device_key, self.time_s)
+    }
+
     /// Returns the period of the claim's time.
     pub fn get_period(&self, network: &Network) -> u32 {
         network.get_schedule().get_period(u64::from(self.time_s) * 1000)
@@ -59,16 +79,30 @@ impl Claim {
 
     /// Returns the IBE identity of each of [`Self::list_tables`].
     pub fn encode_identities(&self, network: &Network) -> Vec<Vec<u8>> {
-        self.encode_table_identities(network, &self.list_tables(network))
+        self.encode_table_identities(network, &self.list_tables(network), &[])
     }
 
-    pub fn encode_table_identities(&self, network: &Network, tables: &[u32]) -> Vec<Vec<u8>> {
-        tables.iter().map(|&table| network.encode_identity(table, &self.address)).collect()
+    /// Returns the identity of each of `tables`, and then those of [`list_generation_keys`].
+    pub fn encode_table_identities(
+        &self,
+        network: &Network,
+        tables: &[u32],
+        history: &[Generation],
+    ) -> Vec<Vec<u8>> {
+        let later = list_generation_keys(network.get_schedule(), tables, history).into_iter();
+        let keys = tables.iter().map(|&table| (table, None));
+        keys.chain(later.map(|(period, generation)| (period, Some(generation))))
+            .map(|(table, it)| network.encode_generation_identity(table, &self.address, it))
+            .collect()
     }
 
     /// Returns the value that a registration email names and that every challenge code covers.
     pub fn compute_digest(&self, network: &Network) -> Digest {
-        hash_labeled("qcf-v1-claim", &(network.get_id(), self))
+        let mut digest = hash_labeled("qcf-v1-claim", &(network.get_id(), self));
+        if let Some(suffix) = digest.0.last_chunk_mut().filter(|_| self.scope.is_revoking) {
+            *suffix = *REVOKING_DIGEST_SUFFIX;
+        }
+        digest
     }
 
     /// Returns the public part that the challenge codes of this claim have in common.
@@ -79,6 +113,12 @@ impl Claim {
 
     /// Returns the bytes that each server signs as its ownership token.
     pub fn encode_token_message(&self, network: &Network) -> Vec<u8> {
+        if self.scope.is_revoking {
+            // A block holds the sum of these tokens, and must not hold the address.
+            let fields = (self.device_key, self.time_s, self.scope);
+            return AddressDigests::new(network, &self.address)
+                .encode_token_message(network, fields);
+        }
         self.encode_message("qcf-v2-ownership", network)
     }
 
@@ -103,7 +143,21 @@ impl Claim {
     /// Refuses a claim that is expired at `now_s`, or dated ahead to earn the keys of later
     /// periods.
     pub fn check_time(&self, now_s: u32) -> Result<(), Refusal> {
-        check_age(self.time_s, CLAIM_LIFETIME_S, now_s, Refusal::ClaimExpired)
+        check_claim_time(self.time_s, now_s)
+    }
+}
+
+impl BorshSerialize for Claim {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.scope.write_prefix(writer)?;
+        (&self.address, self.device_key, self.time_s).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Claim {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (scope, (address, device_key, time_s)) = ClaimScope::read_prefixed(reader)?;
+        Ok(Self { address, device_key, time_s, scope })
     }
 }
 
@@ -115,6 +169,10 @@ impl ChallengeWork {
         let challenge = claim.compute_work_challenge(network, self.time_s);
         self.work.verify(&challenge, difficulty).then_some(()).ok_or(Refusal::InvalidWork)
     }
+}
+
+pub(super) fn check_claim_time(time_s: u32, now_s: u32) -> Result<(), Refusal> {
+    check_age(time_s, CLAIM_LIFETIME_S, now_s, Refusal::ClaimExpired)
 }
 
 fn check_age(time_s: u32, lifetime_s: u32, now_s: u32, expired: Refusal) -> Result<(), Refusal> {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, hash::encode_labeled, multisig, sealing::SealingKey};
 
-use super::{ChallengeWork, Claim, PostedNotice, ProofError};
-use crate::{Network, ServerIndex};
+use super::{ChallengeWork, Claim, Generation, MAX_HISTORY_LENGTH, PostedNotice, ProofError};
+use crate::{Network, ServerIndex, codec::read_list};
 
 const SHARE_REQUEST_LABEL: &str = "qcf-v1-share-request";
 
@@ -48,6 +48,10 @@ pub struct ShareRequest {
     pub sealing_key: SealingKey,
     /// The device key's signature on `sealing_key`.
     pub signature: ed25519::Signature,
+    /// The generations of the address, oldest first. A server with another list refuses, so that an
+    /// expiry never makes honest shares look forged.
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_HISTORY_LENGTH>")]
+    pub history: Vec<Generation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,6 +94,8 @@ pub enum Refusal {
     NotIntake,
     #[error("{0}")]
     Email(ProofError),
+    #[error("a device has revoked the others of this address since the registration began")]
+    OtherGeneration,
 }
 
 impl Step {

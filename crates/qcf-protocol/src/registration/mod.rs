@@ -1,24 +1,31 @@
-//! Registration: claims, ownership tokens and certificates, notices, and named requests.
+//! Registration: claims, ownership tokens and certificates, notices, named requests and
+//! revocations.
 //!
 //! `docs/registration.md` describes the exchange and the byte formats.
 
 mod certificate;
 mod claim;
 mod device_name;
+mod generation;
 mod message;
 mod named;
 mod notice;
 mod proof_error;
+mod revocation;
+mod revocation_list;
 
 pub use certificate::{OwnershipCertificate, VerifiedOwnership};
-pub use claim::{ChallengeWork, Claim};
+pub use claim::{ChallengeWork, Claim, is_revoking_digest};
 pub use device_name::{DeviceName, DeviceNameError, MAX_DEVICE_NAME_SIZE};
+pub use generation::{ClaimScope, Generation, MAX_HISTORY_LENGTH, list_generation_keys};
 pub use message::{
     CodeMac, Refusal, RegistrationRequest, RegistrationResponse, ShareRequest, Step,
 };
 pub use named::{NamedRequest, NamedSender, NoteTooLong};
 pub use notice::{Notice, PostedNotice, is_notice_in_time, verify_notice};
 pub use proof_error::ProofError;
+pub use revocation::{AddressDigests, MAX_REVOCATION_COUNT, Revocation, RevocationError};
+pub use revocation_list::{RevocationEntry, RevocationHead, RevocationList, RevocationSuffix};
 
 /// A registration yields the keys of this many periods after the current one.
 pub const FUTURE_PERIOD_COUNT: u32 = 5;

@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use qcf_crypto::{Digest, ed25519, hash::hash_labeled, ibe::G1Bytes};
 
-use super::OwnershipCertificate;
+use super::{OwnershipCertificate, RevocationList};
 use crate::{
     Address, LogId, Network, Plaintext, RecordKind, VerifyError,
     constants::MAX_NOTE_SIZE,
@@ -27,6 +27,7 @@ pub struct NamedSender<'a> {
 /// A request that [`NamedRequest::verify`] accepted.
 pub struct NamedRequest<'a> {
     sender: Address,
+    certificate: OwnershipCertificate,
     note: &'a [u8],
 }
 
@@ -101,11 +102,17 @@ impl<'a> NamedRequest<'a> {
             .or_else(|_| key.verify(SIGNATURE_LABEL, &statement, &signature))?;
         let periods = certificate.verify(network, &sender)?.get_periods();
         require_range(Field::RegisteredPeriod, log.period, periods)?;
-        Ok(Self { sender, note })
+        Ok(Self { sender, certificate, note })
     }
 
     pub fn get_sender(&self) -> &Address {
         &self.sender
+    }
+
+    /// Returns whether the owner of the address has revoked the sending device. `revocations` must be no
+    /// older than a checkpoint that holds the record.
+    pub fn is_revoked(&self, network: &Network, revocations: &RevocationList) -> bool {
+        revocations.is_revoked(network, &self.certificate.get_claim(&self.sender))
     }
 
     pub fn get_note(&self) -> &'a [u8] {

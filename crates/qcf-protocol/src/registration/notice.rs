@@ -117,12 +117,15 @@ impl Notice {
         let body =
             [self.certificate.encode_compact(), encode(&(&self.device_name, self.name_signature))];
         let plaintext = Plaintext::new(RecordKind::Notice, &body.concat())
-            .expect("a notice has 221 bytes at most");
+            .expect("a notice has 229 bytes at most");
         let ephemeral = match is_archive(period) {
             true => Ephemeral::from_seed(&derive_key("qcf-v1-archive-seed", &self.seed, &[])),
             false => Ephemeral::from_seed(&self.seed),
         };
-        let (record, _) = Record::encrypt(network, address, log, expiry_s, &ephemeral, &plaintext);
+        let recipient = (address, self.certificate.get_key_generation());
+        let (record, _) = Record::encrypt_for_generation(
+            network, recipient, log, expiry_s, &ephemeral, &plaintext,
+        );
         Submission { log, record, work: None }
     }
 

@@ -22,7 +22,12 @@ fn create_path(length: usize) -> Vec<Digest> {
 #[test]
 fn a_registration_step_is_costly_only_with_a_long_email() {
     let is_costly = |size| {
-        let claim = Claim { address: get_address(), device_key: PublicKey([0; 32]), time_s: 0 };
+        let claim = Claim {
+            address: get_address(),
+            device_key: PublicKey([0; 32]),
+            time_s: 0,
+            scope: Default::default(),
+        };
         let request =
             RegistrationRequest { epoch: 0, claim, step: Step::RedeemEmail(vec![0; size]) };
         Request::is_costly(&Request::Registration(request.into()).encode())

@@ -257,6 +257,7 @@ async fn list_uploads_after_stalls(is_third_silent: bool) -> (bool, bool) {
     };
     let (server, context) = (cluster.get_server(0), cluster.create_context());
     let claim = Claim {
+        scope: Default::default(),
         address: "ada@news.example".parse().unwrap(),
         device_key: server.identity_key,
         time_s: 0,

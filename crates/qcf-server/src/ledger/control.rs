@@ -13,6 +13,7 @@ use qcf_protocol::{
     beacon::BeaconProof,
     codec::read_value,
     mixing::{MixingProof, MixingView},
+    registration::RevocationList,
 };
 
 use super::{MixingState, beacons::Beacons};
@@ -61,6 +62,10 @@ impl Control {
             .get_schedule()
             .get_expiry_cutoff_ms(time_ms)
             .min(batch_expiry_ms.unwrap_or(u64::MAX))
+    }
+
+    pub fn get_revocations(&self) -> RevocationList {
+        self.mixing.as_ref().map(|mixing| mixing.revocations.clone()).unwrap_or_default()
     }
 
     pub fn get_pass_count(&self, slot: u64) -> u64 {

@@ -31,6 +31,7 @@ use qcf_protocol::{
     beacon::{Beacon, BeaconProof},
     merkle::Tree,
     mixing::{Envelope, MixingError, MixingProof, Retention, TableKind, Transaction},
+    registration::RevocationList,
 };
 pub use record_index::{
     IndexChecksum, IndexEntry, IndexKey, IndexUpdate, RecordIndex, RecordKey, to_record_key,
@@ -152,6 +153,10 @@ impl Ledger {
         self.control.mixing.as_ref()
     }
 
+    pub fn get_revocations(&self) -> RevocationList {
+        self.control.get_revocations()
+    }
+
     /// Checks that a block at `time_ms` may apply `transaction` to this state, whose index
     /// `find_position` reads. Returns what its proofs must be verified against.
     pub fn check_transaction(
@@ -178,12 +183,13 @@ impl Ledger {
         Ok(context)
     }
 
-    /// Ends a block: moves the cutoff, deletes the tables of mixing that have expired, and enters the
-    /// roots of the others in the control state.
+    /// Ends a block: moves the cutoff, deletes the revocations and the tables of mixing that have expired,
+    /// and enters the roots of the other tables in the control state.
     fn update_mixing_tables(&mut self, network: &Network) {
         self.expiry_cutoff_ms = self.control.get_expiry_cutoff_ms(network, self.time_ms);
         let retention = self.get_retention();
         if let Some(mixing) = &mut self.control.mixing {
+            mixing.revocations.remove_expired(network.get_schedule(), retention.first_period);
             self.periods
                 .retain(|state| state.holds_mailboxes() || !retention.is_deleted(state.period));
             let tables = self.periods.iter().filter(|state| !state.holds_mailboxes());

@@ -54,6 +54,7 @@ impl Summary {
         let header = &self.checkpoint.header;
         self.checkpoint.clone().verify(network)?;
         require_digest(Field::ControlDigest, self.control.compute_digest(), header.control_digest)?;
+        self.control.get_revocations().verify(header)?;
         require_equal(Field::PeriodRootCount, self.heads.len(), self.list_roots().count())?;
         let mut tables = self.heads.iter().zip(self.list_roots());
         tables.try_for_each(|(heads, root)| match heads.is_empty() {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::SystemTime};
 use parking_lot::Mutex;
 use qcf_crypto::{ed25519, hash::derive_key};
 use qcf_mail::{
-    challenge::build_challenge_mail,
+    challenge::{build_challenge_mail, build_revoking_challenge_mail},
     code::Code,
     outbound::{MailQueue, QueueStatistics},
 };
@@ -63,7 +63,11 @@ impl Challenger {
                 mac: self.compute_mac(claim, context),
             };
             let server_count = network.get_config().roster.members.len();
-            let mail = build_challenge_mail(
+            let build_mail = match claim.scope.is_revoking {
+                true => build_revoking_challenge_mail,
+                false => build_challenge_mail,
+            };
+            let mail = build_mail(
                 queue.get_sender(),
                 &claim.address,
                 &code,

@@ -180,7 +180,12 @@ mod tests {
             Schedule { start_ms: 0, period_ms: qcf_protocol::constants::DEFAULT_PERIOD_MS };
         let network = TestNetwork::with_parameters(4, parameters, schedule, 1).network;
         let key = ed25519::SigningKey::from_bytes(&[1; 32]);
-        let claim = Claim { address: address.clone(), device_key: key.get_public_key(), time_s: 0 };
+        let claim = Claim {
+            address: address.clone(),
+            device_key: key.get_public_key(),
+            time_s: 0,
+            scope: Default::default(),
+        };
         let verifier = EmailVerifier::new(settings, key, 1);
         let mail = Mail {
             peer_ip: [127, 0, 0, 1].into(),

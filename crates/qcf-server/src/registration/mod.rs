@@ -22,7 +22,9 @@ use qcf_mail::outbound::{MailQueue, QueueStatistics, SmtpConfigError};
 use qcf_net::core::CertificateCache;
 use qcf_protocol::{
     Network, Rejection, Response, ServerIndex,
-    registration::{Claim, Refusal, RegistrationRequest, RegistrationResponse, Step, to_seconds},
+    registration::{
+        Claim, Refusal, RegistrationRequest, RegistrationResponse, RevocationList, Step, to_seconds,
+    },
 };
 
 pub use self::config::{IntakeConfig, MailConfig};
@@ -56,6 +58,7 @@ pub struct Context {
     /// This server's index and keys in the latest roster of `network`.
     pub index: ServerIndex,
     pub keys: Arc<RosterKeys>,
+    pub revocations: RevocationList,
 }
 
 struct State {
@@ -136,6 +139,9 @@ impl Registrar {
             std::cmp::Ordering::Less => return Err(Refusal::OutdatedEpoch.into()),
             std::cmp::Ordering::Greater => return Err(Rejection::Unavailable.into()),
             std::cmp::Ordering::Equal => claim.check_time(context.get_time_s())?,
+        }
+        if !context.revocations.is_claim_current(&context.network, &claim) {
+            return Err(Refusal::OtherGeneration.into());
         }
         let state = self.0.clone();
         match step {

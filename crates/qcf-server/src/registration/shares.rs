@@ -20,6 +20,11 @@ pub(super) fn release_shares(
     checkpoints: &CertificateCache,
 ) -> StepResult {
     let network = &context.network;
+    let history = context.revocations.list_history(network, &claim.address);
+    // A revoking claim earns nothing until a block has taken it.
+    if history != request.history || history.last().copied() != claim.get_key_generation() {
+        return Err(Refusal::OtherGeneration.into());
+    }
     // A BLS signature is unique, and signing again takes a fifth of the time of verifying.
     if !bool::from(context.sign_token(claim).0.ct_eq(&request.token.0)) {
         return Err(Refusal::InvalidToken.into());
@@ -32,7 +37,7 @@ pub(super) fn release_shares(
     let master_share = load_master_share(&context.keys)?;
     let tables = request.notice.list_key_tables(claim, network);
     let mut shares =
-        master_share.issue_key_shares(&claim.encode_table_identities(network, &tables));
+        master_share.issue_key_shares(&claim.encode_table_identities(network, &tables, &history));
     shares.extend(context.keys.signing_key.sign(&claim.encode_sender_message(network)).0);
     let info = ShareRequest::encode_sealing_info(network, claim, context.index);
     let sealed = request.sealing_key.seal(&info, &shares, &mut rand::rng());

@@ -97,6 +97,7 @@ impl Service {
                     time_ms: tip.checkpoint.header.time_ms,
                     index,
                     keys,
+                    revocations: tip.get_revocations(),
                 };
                 self.registrar.handle(*request, context).await
             }
@@ -105,14 +106,21 @@ impl Service {
 
     async fn answer_sender(&self, request: MixingRequest) -> Result<MixingResponse, Rejection> {
         Ok(match request {
-            MixingRequest::Terms(nonce) => MixingResponse::Terms(
-                self.wait_for_commit(self.replica.get_send_terms(nonce)).await?,
+            MixingRequest::Terms(request) => MixingResponse::Terms(
+                self.wait_for_commit(self.replica.get_send_terms(request)).await?,
             ),
             MixingRequest::Submit(submission) => MixingResponse::Accepted(
                 self.wait_for_commit(self.replica.submit_envelopes(submission)).await?,
             ),
             MixingRequest::FindManifests { first, last } => {
                 MixingResponse::Manifests(self.replica.find_manifests(first, last)?)
+            }
+            MixingRequest::ListRevocations(start) => {
+                self.replica.get_serving_tip()?.prove_revocations(start)
+            }
+            MixingRequest::Revoke { revocation, start } => {
+                let commit = self.replica.submit_revocation(revocation);
+                self.wait_for_commit(commit).await?.prove_revocations(start)
             }
             MixingRequest::Report(epoch) => {
                 // The report names servers by their index in that epoch.

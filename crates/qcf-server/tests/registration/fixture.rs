@@ -218,7 +218,12 @@ impl Fixture {
         let device_key = ed25519::SigningKey::from_bytes(&[device_seed; 32]);
         let time_s = to_seconds(self.ledger.lock().time_ms);
         (
-            Claim { address: get_reporter(), device_key: device_key.get_public_key(), time_s },
+            Claim {
+                address: get_reporter(),
+                device_key: device_key.get_public_key(),
+                time_s,
+                scope: Default::default(),
+            },
             device_key,
         )
     }
@@ -302,6 +307,7 @@ impl Fixture {
                 time_ms: ledger.time_ms,
                 index,
                 keys: Arc::new(keys),
+                revocations: Default::default(),
             }
         };
         // The share index is the server's first index, which a change of the roster keeps.

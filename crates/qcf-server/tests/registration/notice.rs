@@ -39,6 +39,7 @@ impl Device {
 
     fn create_notice(&self, signer_count: u16) -> Notice {
         let certificate = OwnershipCertificate {
+            scope: Default::default(),
             roster_version: 0,
             device_key: self.claim.device_key,
             time_s: self.claim.time_s,
@@ -61,6 +62,7 @@ impl Device {
     fn create_request(&self, notice: &Notice, submission: &Submission) -> ShareRequest {
         let sealing_key = OpeningKey::generate(&mut rand::rng()).get_sealing_key();
         ShareRequest {
+            history: Vec::new(),
             token: self.tokens[0],
             notice: PostedNotice {
                 notice: notice.clone(),

@@ -164,14 +164,21 @@ impl History {
         let signing_key = ed25519::SigningKey::generate(&mut self.rng);
         let device_key = signing_key.get_public_key();
         let time_s = to_seconds(self.network.time_ms);
-        let claim = Claim { address: self.address.clone(), device_key, time_s };
+        let claim =
+            Claim { address: self.address.clone(), device_key, time_s, scope: Default::default() };
         let tokens: Vec<_> = (self.network.servers[..signer_count].iter())
             .map(|server| server.signing_key.sign(&claim.encode_token_message(&network)))
             .collect();
         let (signature, signers) =
             (multisig::aggregate(&tokens).unwrap(), (0..signer_count as u16).collect());
-        let certificate =
-            OwnershipCertificate { roster_version: 0, device_key, time_s, signature, signers };
+        let certificate = OwnershipCertificate {
+            roster_version: 0,
+            device_key,
+            time_s,
+            signature,
+            signers,
+            scope: Default::default(),
+        };
         let notice = Notice::new(certificate, &signing_key, Default::default(), self.rng.random());
         let record = notice.create_submission(&network, &self.address, 0, time_s).record;
         let notice_receipt = self.append_record(record);

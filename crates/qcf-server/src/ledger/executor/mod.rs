@@ -404,6 +404,7 @@ impl<'a> Executor<'a> {
                 .map(|state| state.table.get_root())
                 .collect(),
             delay: ledger.create_delay(self.network.get_schedule()),
+            revocations: ledger.get_revocations().get_head(),
         };
         Ok((header, next_config))
     }

@@ -43,6 +43,10 @@ impl Executor<'_> {
                 self.get_mixing_mut().add_statement(network, time_ms, signed)
             }
             Transaction::Handover(change) => self.get_mixing_mut().add_handover(change),
+            Transaction::Revocation(revocation) => {
+                let entry = revocation.to_entry().expect("the claim revokes");
+                self.get_mixing_mut().revocations.push_entry(entry);
+            }
         }
         self.transactions_size = size;
         self.payload_keys.push(key);

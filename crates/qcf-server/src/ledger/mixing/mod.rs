@@ -20,6 +20,7 @@ use qcf_protocol::{
     mixing::{
         BEACON_INTERVAL_MS, BatchId, KeyAnnouncement, MixingView, WORK_LIFETIME_MS, WorkBeacon,
     },
+    registration::RevocationList,
 };
 
 pub use self::{
@@ -44,6 +45,8 @@ pub struct MixingState {
     deletion_times: retention::DeletionTimes,
     /// The root of each table of envelopes or manifests.
     pub(super) tables: BTreeMap<u32, Digest>,
+    /// The header commits to it, and the view does not.
+    pub(super) revocations: RevocationList,
 }
 
 /// Records that were appended after their expiry, as after a long outage.
@@ -148,6 +151,7 @@ impl MixingState {
             late_append,
             deletion_times,
             tables,
+            revocations: _,
         } = self;
         let server_state = (
             control_digest,

@@ -52,6 +52,7 @@ impl ProofContext {
                 step.verify(signed)
             }
             (Transaction::Handover(change), Self::Roster) => change.verify(network),
+            (Transaction::Revocation(revocation), Self::Roster) => revocation.verify(network),
             _ => unreachable!("the context is of another transaction"),
         }
     }

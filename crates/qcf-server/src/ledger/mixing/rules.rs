@@ -56,6 +56,10 @@ impl MixingState {
                 }
             }
             Transaction::Handover(change) => self.check_handover(network, time_ms, change),
+            Transaction::Revocation(revocation) => {
+                let entry = self.revocations.check_revocation(network, time_ms, revocation);
+                Ok(entry.map(|_| ProofContext::Roster).map_err(MixingError::from)?)
+            }
         }
     }
 

@@ -4,11 +4,11 @@
 use std::sync::Arc;
 
 use qcf_protocol::{
-    LogId, Nonce, PageRequest, Rejection,
+    LogId, PageRequest, Rejection,
     mixing::{
         Acceptance, BatchId, ENVELOPE_RECORD_COUNT, EnvelopeProof, EnvelopeSubmission,
-        ManifestPart, ManifestRange, MixingProof, SendTerms, StoredEnvelope, Transaction,
-        get_manifest_log,
+        ManifestPart, ManifestRange, MixingProof, SendTerms, StoredEnvelope, TermsRequest,
+        Transaction, get_manifest_log,
     },
 };
 use tokio::sync::oneshot;
@@ -17,15 +17,16 @@ use super::mempool::Outcome;
 use crate::replica::{ReplicaHandle, Tip, consensus::candidate::Candidate, handle::Command};
 
 impl ReplicaHandle {
-    /// Returns the terms under the first checkpoint that holds `nonce`.
-    pub async fn get_send_terms(&self, nonce: Nonce) -> Result<SendTerms, Rejection> {
-        let (tip, nonce_proof) = self.commit_nonce(nonce).await?;
+    /// Returns the terms under the first checkpoint that holds the nonce of `request`.
+    pub async fn get_send_terms(&self, request: TermsRequest) -> Result<SendTerms, Rejection> {
+        let (tip, nonce_proof) = self.commit_nonce(request.nonce).await?;
         let keys = tip.ledger.get_mixing().into_iter().flat_map(|mixing| mixing.list_open_keys());
         Ok(SendTerms {
             checkpoint: tip.checkpoint.clone(),
             nonce_proof,
             state: prove_mixing(&tip)?,
             keys: keys.map(|key| key.encryption_key).collect(),
+            revocations: tip.get_revocations().create_suffix(request.revocation_start),
         })
     }
 

@@ -61,6 +61,8 @@ pub enum TransactionKind {
     Step,
     Slice,
     Envelopes,
+    /// One proof of work yields many valid ones, of which a block takes one.
+    Revocation,
 }
 
 /// The origin is a peer, or `None` for this server's own clients.
@@ -81,7 +83,7 @@ pub struct Mempool {
 
 impl TransactionKind {
     /// In the order in which a block takes them.
-    pub const ALL: [Self; 3] = [Self::Step, Self::Slice, Self::Envelopes];
+    pub const ALL: [Self; 4] = [Self::Step, Self::Revocation, Self::Slice, Self::Envelopes];
 
     pub fn from_transaction(transaction: &Transaction) -> Self {
         match transaction {
@@ -90,6 +92,7 @@ impl TransactionKind {
             }
             Transaction::Slice(_) => Self::Slice,
             Transaction::Envelopes(_) => Self::Envelopes,
+            Transaction::Revocation(_) => Self::Revocation,
         }
     }
 
@@ -98,7 +101,7 @@ impl TransactionKind {
     pub fn get_quota_factor(self) -> usize {
         match self {
             Self::Step => 4,
-            Self::Slice => 1,
+            Self::Slice | Self::Revocation => 1,
             Self::Envelopes => 16,
         }
     }

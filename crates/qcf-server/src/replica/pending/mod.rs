@@ -5,4 +5,5 @@ pub(super) mod gossip;
 pub(super) mod mempool;
 pub(super) mod nonces;
 pub(super) mod pending_pool;
-pub(super) mod submit;
+pub(super) mod revocations;
+mod submit;

@@ -1,0 +1,172 @@
+//! The transaction by which a block gives an address a new generation.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::{
+    Digest, ed25519,
+    hash::{encode_labeled, hash_labeled},
+    work::Work,
+};
+
+use super::{
+    ClaimScope, Generation, OwnershipCertificate, RevocationEntry, RevocationList,
+    claim::check_claim_time, to_seconds,
+};
+use crate::{Address, Network, VerifyError, error::require, mixing::MixingError};
+
+/// 160 KiB, which every sender downloads.
+pub const MAX_REVOCATION_COUNT: usize = 8192;
+/// From this length on, the list takes only listed addresses.
+const MAX_UNLISTED_COUNT: usize = MAX_REVOCATION_COUNT / 2;
+/// An address with this many entries counts as unlisted, so that one account cannot fill the list.
+const MAX_LISTED_ENTRY_COUNT: usize = 8;
+/// The price of an entry in a short list, in requests.
+const BASE_PRICE: u32 = 2;
+/// The price for an unlisted address doubles with this many entries, up to 256 requests.
+const DOUBLING_ENTRY_COUNT: usize = 512;
+
+/// Stands for an address in a block. It tests a guess, and holds no address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AddressDigests {
+    pub address: Digest,
+    pub domain: Digest,
+}
+
+/// A revoking claim with a quorum's tokens and its work.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revocation {
+    pub digests: AddressDigests,
+    pub certificate: OwnershipCertificate,
+    /// That of `work`. It must reach the price when a block takes the revocation.
+    pub difficulty: u32,
+    pub work: Work,
+}
+
+/// Why a list does not take a revocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RevocationError {
+    #[error("the claim does not revoke, or is expired or dated ahead")]
+    InvalidClaim,
+    #[error("the address has another generation than its claim names")]
+    OtherGeneration,
+    #[error(
+        "the list of revocations has {entry_count} entries, which is its limit for this address"
+    )]
+    ListFull { entry_count: usize },
+    #[error("the work of the revocation is invalid, or below the difficulty {difficulty}")]
+    InsufficientWork { difficulty: u32 },
+}
+
+impl AddressDigests {
+    pub fn new(network: &Network, address: &Address) -> Self {
+        Self {
+            address: hash_address(network, address),
+            domain: hash_domain(network, address.get_domain()),
+        }
+    }
+
+    /// Returns what a server signs as its token for a revoking claim.
+    pub(super) fn encode_token_message(
+        &self,
+        network: &Network,
+        (device_key, time_s, scope): (ed25519::PublicKey, u32, ClaimScope),
+    ) -> Vec<u8> {
+        encode_labeled("qcf-v3-revocation", &(network.get_id(), self, device_key, time_s, scope))
+    }
+
+    /// Returns whether the operators list the domain for one-email proofs, or the address as a desk.
+    fn is_listed(&self, network: &Network) -> bool {
+        let parameters = &network.get_config().parameters;
+        let mut desks = parameters.layouts.iter().flat_map(|layout| &layout.desks);
+        parameters.dkim_domains.iter().any(|domain| hash_domain(network, domain) == self.domain)
+            || desks.any(|desk| hash_address(network, desk) == self.address)
+    }
+}
+
+impl Revocation {
+    pub fn compute_work_challenge(&self, network: &Network) -> Digest {
+        hash_labeled("qcf-v3-revocation-work", &self.encode_token_message(network))
+    }
+
+    /// Verifies the work, and that a quorum of the latest roster has signed the claim.
+    pub fn verify(&self, network: &Network) -> Result<(), VerifyError> {
+        let Self { certificate, difficulty, work, .. } = self;
+        let is_paid = work.verify(&self.compute_work_challenge(network), *difficulty);
+        let error = RevocationError::InsufficientWork { difficulty: *difficulty };
+        require(is_paid, MixingError::from(error))?;
+        // An earlier roster's keys may all have been seized since.
+        let (epoch, message) = (network.get_config().epoch, self.encode_token_message(network));
+        network.verify_quorum(epoch, certificate.signers, &message, &certificate.signature)
+    }
+
+    /// Returns `None` unless the claim revokes.
+    pub fn to_entry(&self) -> Option<RevocationEntry> {
+        let generation = self.certificate.get_key_generation();
+        Some(RevocationEntry::new(
+            &self.digests.address,
+            generation.filter(|_| self.certificate.scope.is_revoking)?,
+        ))
+    }
+
+    fn encode_token_message(&self, network: &Network) -> Vec<u8> {
+        let OwnershipCertificate { device_key, time_s, scope, .. } = self.certificate;
+        self.digests.encode_token_message(network, (device_key, time_s, scope))
+    }
+}
+
+impl RevocationList {
+    /// Returns the difficulty of the work for the next entry, if that is of the address of `digests`.
+    pub fn compute_price(
+        &self,
+        network: &Network,
+        digests: &AddressDigests,
+    ) -> Result<u32, RevocationError> {
+        let entry_count = self.get_entries().len();
+        // Below that length both classes have one price, and no domain need be hashed.
+        let is_listed = entry_count >= DOUBLING_ENTRY_COUNT
+            && self.list_generations(&digests.address).count() < MAX_LISTED_ENTRY_COUNT
+            && digests.is_listed(network);
+        let (max_count, doubling_count) = match is_listed {
+            true => (MAX_REVOCATION_COUNT, 0),
+            false => (MAX_UNLISTED_COUNT, entry_count / DOUBLING_ENTRY_COUNT),
+        };
+        let record_difficulty = network.get_config().parameters.record_difficulty;
+        (entry_count < max_count)
+            .then(|| (BASE_PRICE * record_difficulty) << doubling_count)
+            .ok_or(RevocationError::ListFull { entry_count })
+    }
+
+    /// Returns the entry that a block at `time_ms` adds for `revocation`, whose proofs the caller verifies.
+    pub fn check_revocation(
+        &self,
+        network: &Network,
+        time_ms: u64,
+        revocation: &Revocation,
+    ) -> Result<RevocationEntry, RevocationError> {
+        let Revocation { digests, certificate, .. } = revocation;
+        let entry = revocation.to_entry().ok_or(RevocationError::InvalidClaim)?;
+        let history = Vec::from_iter(self.list_generations(&digests.address));
+        let current = history.last().copied();
+        if current != certificate.scope.generation || history.contains(&entry.generation) {
+            return Err(RevocationError::OtherGeneration);
+        }
+        // A generation that ended before its predecessor would leave that one's last periods unlisted.
+        let is_ordered = current.is_none_or(|it: Generation| it.time_s <= certificate.time_s);
+        if !is_ordered || check_claim_time(certificate.time_s, to_seconds(time_ms)).is_err() {
+            return Err(RevocationError::InvalidClaim);
+        }
+        match self.compute_price(network, digests)? {
+            difficulty if revocation.difficulty < difficulty => {
+                Err(RevocationError::InsufficientWork { difficulty })
+            }
+            _ => Ok(entry),
+        }
+    }
+}
+
+pub(super) fn hash_address(network: &Network, address: &Address) -> Digest {
+    hash_labeled("qcf-v3-revoked-address", &(network.get_id(), address))
+}
+
+fn hash_domain(network: &Network, domain: &str) -> Digest {
+    hash_labeled("qcf-v3-revoked-domain", &(network.get_id(), domain))
+}
