@@ -383,6 +383,11 @@ impl Engine {
         self.scheme.get_finalize_bound().get_view().filter(|_| !self.scheme.is_fenced())
     }
 
+    /// Counts the peers whose own connections have brought a vote to notarize `block` in `view`.
+    pub fn count_block_voters(&self, view: u64, block: &Digest) -> usize {
+        self.held_votes.iter().filter(|votes| votes.has_voted_for(view, block)).count()
+    }
+
     /// Returns the latest votes that `server` sent here.
     pub fn list_held_votes(&self, server: ServerIndex) -> Vec<Vec<u8>> {
         self.held_votes[usize::from(server)].list_votes()

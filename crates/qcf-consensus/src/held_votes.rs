@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use qcf_protocol::VoteSubject;
+use qcf_protocol::{Digest, VoteSubject};
 
 use crate::{blocklist::Misbehavior, votes::VoteSummary};
 
@@ -12,7 +12,7 @@ pub(crate) const HELD_VOTE_COUNT: usize = 4;
 
 /// The votes of one server. Their signatures are not checked.
 #[derive(Clone, Default)]
-pub(crate) struct HeldVotes(BTreeMap<(u64, VoteKind), Bytes>);
+pub(crate) struct HeldVotes(BTreeMap<(u64, VoteKind), (VoteSubject, Bytes)>);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum VoteKind {
@@ -32,8 +32,8 @@ impl HeldVotes {
         };
         let view = vote.view;
         // A BLS signature is unique, so a repeated vote has the same bytes.
-        let replaced = self.0.insert((view, kind), Bytes::copy_from_slice(content));
-        let has_conflict = replaced.is_some_and(|replaced| replaced != content)
+        let replaced = self.0.insert((view, kind), (vote.subject, Bytes::copy_from_slice(content)));
+        let has_conflict = replaced.is_some_and(|(_, replaced)| replaced != content)
             || excluded_kind.is_some_and(|kind| self.0.contains_key(&(view, kind)));
         if self.0.len() > HELD_VOTE_COUNT {
             self.0.pop_first();
@@ -41,7 +41,12 @@ impl HeldVotes {
         if has_conflict { Err(Misbehavior::ConflictingVotes { view }) } else { Ok(()) }
     }
 
+    pub(crate) fn has_voted_for(&self, view: u64, expected: &Digest) -> bool {
+        let vote = self.0.get(&(view, VoteKind::Notarize));
+        matches!(vote, Some((VoteSubject::Notarize { block, .. }, _)) if block == expected)
+    }
+
     pub(crate) fn list_votes(&self) -> Vec<Vec<u8>> {
-        self.0.values().map(|vote| vote.to_vec()).collect()
+        self.0.values().map(|(_, content)| content.to_vec()).collect()
     }
 }

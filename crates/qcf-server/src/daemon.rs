@@ -1,4 +1,4 @@
-//! The threads and panics of a process that runs for months: a server, a relay or a mix.
+//! The threads and panics of a process that runs for months: a server or a relay.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -7,11 +7,18 @@ pub use qcf_io::panics::exit_on_panic;
 
 /// Well below the 10 s after which tokio ends an idle blocking thread.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Below votes and reads, and above mixing. A wave of registrations can take every core.
+const POOL_NICENESS: i32 = 5;
 
-/// Starts rayon's global pool. Its first use would otherwise do that, and if a thread could not
+/// Starts rayon's global pool, which runs the steps of registrations. Its first use would otherwise do that, and if a thread could not
 /// start then, every later use would panic.
 pub fn start_thread_pool() -> anyhow::Result<()> {
-    rayon::ThreadPoolBuilder::new().build_global().context("cannot start the thread pool")
+    rayon::ThreadPoolBuilder::new()
+        .thread_name(|_| "qcf-pool".into())
+        // On Linux this applies to the calling thread alone.
+        .start_handler(|_| _ = rustix::process::setpriority_process(None, POOL_NICENESS))
+        .build_global()
+        .context("cannot start the thread pool")
 }
 
 /// Keeps one blocking thread of the current runtime alive. While tokio has one, it queues a blocking

@@ -33,6 +33,8 @@ pub struct Machine {
     pub disk_latency: DiskLatency,
     pub blocking_threads: Semaphore,
     pub usage: Mutex<Usage>,
+    /// Work takes this many times as long as it is charged, as on a starved virtual machine.
+    pub cpu_slowdown: Mutex<u32>,
     clock: deterministic::Context,
     cores: Resource<CORE_COUNT>,
     disk_queue: Resource<DISK_QUEUE_DEPTH>,
@@ -70,6 +72,7 @@ impl Machine {
             disk_latency,
             blocking_threads: Semaphore::new(BLOCKING_THREAD_COUNT),
             usage: Mutex::default(),
+            cpu_slowdown: Mutex::new(1),
             clock,
             cores: Resource::new(),
             disk_queue: Resource::new(),
@@ -104,7 +107,7 @@ impl Machine {
 
     /// Queues `duration` of work on a core, and returns when it ends.
     pub fn reserve_core(&self, duration: Duration) -> SystemTime {
-        self.cores.reserve(self.clock.current(), duration)
+        self.cores.reserve(self.clock.current(), duration * *self.cpu_slowdown.lock())
     }
 
     /// Returns once the disk has served `count` requests of `latency`, one after another.

@@ -9,8 +9,11 @@ use qcf_protocol::{Block, Change, Checkpoint, EpochTransition, Network, mixing::
 use tokio::sync::mpsc::error::TrySendError;
 
 use super::{
-    assembler::create_compact_block, block_builder::BuilderAction, chain::ChainError,
-    finalizer::FinalizerAction, voter::VoterAction,
+    assembler::create_compact_block,
+    block_builder::BuilderAction,
+    chain::ChainError,
+    finalizer::FinalizerAction,
+    voter::{KnownProofs, VoterAction},
 };
 use crate::ledger::Executed;
 use crate::replica::{
@@ -32,9 +35,11 @@ use crate::replica::{
 impl<E: Runtime> Replica<E> {
     pub(in crate::replica) fn poll_voter(&mut self) {
         let Some((slot, digest)) = self.supervisor.get_verification_request() else { return };
-        let (epoch, mempool) = (&self.epoch, &self.pending.mempool);
-        match self.voter.check_proposal((slot, digest), epoch, &mut self.chain, mempool, &self.time)
-        {
+        let (epoch, engine) = (&self.epoch, self.supervisor.get_engine(&self.epoch));
+        let voter_count = engine.map_or(0, |engine| engine.count_block_voters(slot.view, &digest));
+        let is_endorsed = voter_count > epoch.get_fault_limit();
+        let known = KnownProofs { mempool: &self.pending.mempool, is_endorsed };
+        match self.voter.check_proposal((slot, digest), epoch, &mut self.chain, known, &self.time) {
             None => {}
             Some(VoterAction::Fetch(digests)) => {
                 for missing in digests {

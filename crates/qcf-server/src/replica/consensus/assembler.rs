@@ -83,6 +83,20 @@ impl ProposalAssembler {
         self.take_complete_blocks().pop()
     }
 
+    /// Returns the block of `view` if `candidates` complete it. Their proofs need not be verified.
+    pub fn complete_proposal<'a>(
+        &mut self,
+        view: u64,
+        candidates: impl Iterator<Item = &'a Candidate>,
+    ) -> Option<Arc<Block>> {
+        let assembly = self.incomplete.get_mut(&view)?;
+        for candidate in candidates {
+            costs::record_table_accesses(1);
+            assembly.fill_payload(candidate);
+        }
+        self.take_complete_blocks().pop()
+    }
+
     /// Returns the blocks that `candidates` complete. Their proofs need not be verified.
     pub fn offer_candidates(&mut self, candidates: &[Candidate]) -> Vec<Arc<Block>> {
         costs::record_table_accesses(self.incomplete.len() * candidates.len());

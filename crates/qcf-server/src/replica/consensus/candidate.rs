@@ -83,6 +83,14 @@ impl Payload {
         }
     }
 
+    /// Returns whether this is a client's record or envelopes.
+    pub fn is_paid_with_work(&self) -> bool {
+        match self {
+            Self::Transaction(transaction) => matches!(**transaction, Transaction::Envelopes(_)),
+            _ => matches!(self, Self::Record(_)),
+        }
+    }
+
     pub fn list_records(&self) -> impl Iterator<Item = (LogId, &Record)> {
         let (single, grouped) = match self {
             Self::Record(submission) => (Some((submission.log, &submission.record)), &[][..]),

@@ -1,5 +1,9 @@
 //! Decides whether this server votes for a proposal. The checks run in order of cost: the header,
 //! the execution of the block, and last its proofs, on worker threads.
+//!
+//! A block is *endorsed* once f + 1 servers have voted for it. The first honest one among them has
+//! verified every proof, so the later ones skip those of records and envelopes. A bare quorum then waits
+//! for the proof checks of its fastest f + 1 servers, and not for those of its slowest.
 
 use std::sync::Arc;
 
@@ -43,6 +47,13 @@ struct ExecutedProposal {
     next_index: usize,
     running_count: usize,
     has_invalid_proof: bool,
+}
+
+/// Tells which proofs of a block need no check by this server.
+#[derive(Clone, Copy)]
+pub struct KnownProofs<'a> {
+    pub mempool: &'a Mempool,
+    pub is_endorsed: bool,
 }
 
 pub enum VoterAction {
@@ -93,7 +104,7 @@ impl Voter {
         (slot, digest): (Slot, Digest),
         epoch: &Epoch,
         chain: &mut Chain,
-        mempool: &Mempool,
+        known: KnownProofs,
         time: &Time,
     ) -> Option<VoterAction> {
         let block = chain.get_block(&digest).cloned();
@@ -130,7 +141,7 @@ impl Voter {
             Ok(Some(executed)) if executed.has_legacy_pass_expiry => {
                 Some(VoterAction::Refuse(Refusal::LegacyPassExpiry))
             }
-            Ok(Some(executed)) => self.check_proofs(executed, epoch, mempool),
+            Ok(Some(executed)) => self.check_proofs(executed, epoch, known),
             // The block is committed already.
             Ok(None) => Some(VoterAction::Accept(block)),
             Err(error) => Some(error.into()),
@@ -166,7 +177,7 @@ impl Voter {
         &mut self,
         executed: Arc<Executed>,
         epoch: &Epoch,
-        mempool: &Mempool,
+        known: KnownProofs,
     ) -> Option<VoterAction> {
         self.proposal.take_if(|proposal| proposal.executed.ledger.digest != executed.ledger.digest);
         let proposal = self.proposal.get_or_insert_with(|| {
@@ -184,9 +195,9 @@ impl Voter {
             return Some(VoterAction::Refuse(Refusal::InvalidProof));
         }
         let mut checks = Vec::new();
-        while self.running_count < WORKER_COUNT && proposal.skip_verified_payloads(mempool) {
+        while self.running_count < WORKER_COUNT && proposal.skip_verified_payloads(known) {
             let mut indexes = Vec::new();
-            while indexes.len() < PROOF_CHECK_SIZE && proposal.skip_verified_payloads(mempool) {
+            while indexes.len() < PROOF_CHECK_SIZE && proposal.skip_verified_payloads(known) {
                 indexes.push(proposal.next_index);
                 proposal.next_index += 1;
             }
@@ -199,7 +210,7 @@ impl Voter {
                 network: epoch.network.clone(),
             });
         }
-        if proposal.running_count == 0 && !proposal.skip_verified_payloads(mempool) {
+        if proposal.running_count == 0 && !proposal.skip_verified_payloads(known) {
             return Some(VoterAction::Accept(proposal.executed.block.clone()));
         }
         (!checks.is_empty()).then_some(VoterAction::CheckProofs(checks))
@@ -207,14 +218,15 @@ impl Voter {
 }
 
 impl ExecutedProposal {
-    /// Moves `next_index` to the next payload whose proof `mempool` has not verified. Returns
-    /// whether there is one.
-    fn skip_verified_payloads(&mut self, mempool: &Mempool) -> bool {
+    /// Moves `next_index` to the next payload whose proof is not `known`. Returns whether there is one.
+    fn skip_verified_payloads(&mut self, known: KnownProofs) -> bool {
         let Executed { block, payload_keys, .. } = &*self.executed;
         while let Some(payload) = Payload::from_body(&block.body, self.next_index) {
             costs::record_table_accesses(1);
-            let entry = mempool.get_entry(&payload_keys[self.next_index]);
-            if entry.is_none_or(|entry| entry.candidate.payload != payload) {
+            let entry = known.mempool.get_entry(&payload_keys[self.next_index]);
+            // Every other proof guards keys or addresses, which f + 1 liars must not control either.
+            let is_skipped = known.is_endorsed && payload.is_paid_with_work();
+            if !is_skipped && entry.is_none_or(|entry| entry.candidate.payload != payload) {
                 return true;
             }
             self.next_index += 1;
@@ -279,11 +291,13 @@ mod tests {
         fixture: Fixture,
         mempool: Mempool,
         voter: Voter,
+        is_endorsed: bool,
     }
 
     impl Scenario {
         fn new() -> Self {
-            Self { fixture: Fixture::new(4), mempool: Mempool::new(4), voter: Voter::default() }
+            let (fixture, mempool) = (Fixture::new(4), Mempool::new(4));
+            Self { fixture, mempool, voter: Voter::default(), is_endorsed: false }
         }
 
         /// Stores a block of `submissions` after the committed one, and returns the engine's request.
@@ -302,7 +316,8 @@ mod tests {
 
         fn check_proposal(&mut self, request: (Slot, Digest)) -> Option<VoterAction> {
             let Fixture { epoch, chain, time, .. } = &mut self.fixture;
-            self.voter.check_proposal(request, epoch, chain, &self.mempool, time)
+            let known = KnownProofs { mempool: &self.mempool, is_endorsed: self.is_endorsed };
+            self.voter.check_proposal(request, epoch, chain, known, time)
         }
 
         /// Runs every work check. Returns the number of records in them, and the verdict.
@@ -353,6 +368,19 @@ mod tests {
             assert_eq!(scenario.decide_vote(request), expected);
             Arc::make_mut(&mut groups[0]).pass = groups[1].pass;
         }
+    }
+
+    #[test]
+    fn an_endorsement_ends_the_checks_of_work() {
+        let mut scenario = Scenario::new();
+        let submissions = scenario.fixture.create_submissions(100);
+        let request = scenario.propose_block(1, submissions);
+        let Some(VoterAction::CheckProofs(checks)) = scenario.check_proposal(request) else {
+            panic!("no work was checked");
+        };
+        checks.into_iter().for_each(|check| scenario.voter.finish_proof_check(check.run()));
+        scenario.is_endorsed = true;
+        assert_eq!(scenario.decide_vote(request), (0, Ok(())));
     }
 
     #[test]

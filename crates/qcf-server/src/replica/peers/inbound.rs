@@ -356,13 +356,16 @@ impl<E: Runtime> Replica<E> {
     }
 
     fn apply_checked(&mut self, peer: PeerKey, checked: Checked) -> anyhow::Result<()> {
-        let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
         match checked {
             Checked::Nothing => {}
             Checked::Violation(violation) => self.block_peer(peer, violation),
             Checked::Proposal(message) => self.receive_proposal(peer, message),
             Checked::Response(pending, response) => self.receive_response(peer, pending, response),
             Checked::Records { verified, has_invalid_work } => {
+                // A proposal may have arrived while a worker held them.
+                let blocks = self.assembler.offer_candidates(&verified);
+                self.insert_blocks(blocks);
+                let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
                 for candidate in verified {
                     self.pending.accept_peer_payload(peer, candidate, view);
                 }
@@ -370,7 +373,10 @@ impl<E: Runtime> Replica<E> {
                     self.admission.ignore_gossip(&peer, &self.time);
                 }
             }
-            Checked::Change(change) => self.pending.accept_peer_change(change, view),
+            Checked::Change(change) => {
+                let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
+                self.pending.accept_peer_change(change, view)
+            }
             Checked::EpochEnd(checkpoint) => self.adopt_checkpoint(peer, *checkpoint),
             Checked::Status(status) => self.receive_status(peer, *status)?,
             Checked::Responded(kind, size) => {
@@ -386,6 +392,11 @@ impl<E: Runtime> Replica<E> {
             ProposalMessage::Compact(compact) if compact.header.epoch == self.epoch.number => {
                 let (digest, view) = (compact.header.compute_digest(), compact.header.view);
                 let block = self.assembler.insert_proposal(compact, &self.pending.mempool);
+                // A server that lags with its checks would otherwise fetch what it already holds.
+                let block = block.or_else(|| {
+                    let unverified = self.admission.list_unverified_transactions();
+                    self.assembler.complete_proposal(view, unverified)
+                });
                 // The engine asks only after the leader's vote, which waits for two syncs there.
                 if block.is_none() && view == self.supervisor.get_view() {
                     self.fetcher.request_block(digest, Holders::Proposer(leader), &self.time);

@@ -189,6 +189,10 @@ impl<T> FairQueue<T> {
         self.budgets.entry(peer).or_default().charge(self.rate, to_ns(cost), now_ms);
     }
 
+    pub fn list_items(&self) -> impl Iterator<Item = &T> {
+        self.queues.values().flat_map(|queue| &queue.items).map(|(.., item)| item)
+    }
+
     pub fn clear_queue(&mut self, peer: &PeerKey) {
         self.queues.remove(peer);
     }

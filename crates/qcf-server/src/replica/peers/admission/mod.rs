@@ -244,6 +244,15 @@ impl Admission {
         self.get_lane(Lane::TransactionChecks).push_item(peer, Item::Records(transactions), size);
     }
 
+    /// Returns the gossiped transactions that wait for the verification of their proofs.
+    pub fn list_unverified_transactions(&self) -> impl Iterator<Item = &Candidate> {
+        let items = self.lanes[Lane::TransactionChecks as usize].list_items();
+        items.flat_map(|item| match item {
+            Item::Records(candidates) => candidates.as_slice(),
+            _ => &[],
+        })
+    }
+
     pub fn get_lane(&mut self, lane: Lane) -> &mut FairQueue<Item> {
         &mut self.lanes[lane as usize]
     }
