@@ -28,7 +28,9 @@ def read_thread_times() -> dict[str, list[int]]:
                 continue
             for thread in (process / "task").iterdir():
                 total = times[f"{process.name} {(thread / 'comm').read_text().strip()}"]
-                running_ns, waiting_ns, _ = map(int, (thread / "schedstat").read_text().split())
+                running_ns, waiting_ns, _ = map(
+                    int, (thread / "schedstat").read_text().split()
+                )
                 total[0] += running_ns
                 total[1] += waiting_ns
         except (FileNotFoundError, ProcessLookupError):
@@ -40,7 +42,9 @@ def read_counters() -> dict[str, Any]:
     user, nice, system, idle, iowait, irq, softirq, steal = map(
         int, (PROC / "stat").read_text().split()[1:9]
     )
-    interfaces = [line.split() for line in (PROC / "net/dev").read_text().splitlines()[2:]]
+    interfaces = [
+        line.split() for line in (PROC / "net/dev").read_text().splitlines()[2:]
+    ]
     disks = [line.split() for line in (PROC / "diskstats").read_text().splitlines()]
     return {
         "unix_s": time.time(),
@@ -56,7 +60,9 @@ def read_counters() -> dict[str, Any]:
 def fetch_status(address: str) -> Any:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        return json.load(opener.open(f"http://{address}/status", timeout=STATUS_TIMEOUT_S))
+        return json.load(
+            opener.open(f"http://{address}/status", timeout=STATUS_TIMEOUT_S)
+        )
     except (OSError, http.client.HTTPException):
         return None
 
