@@ -1,5 +1,5 @@
 //! Prints the time of each group operation and of each step of a batch, beside what
-//! `qcf_crypto::meter` charges. It fails if a proof or the slice check does.
+//! `qcf_crypto::meter` charges, and the sum for one row over all servers. It fails if a proof or the slice check does.
 //!
 //! `cargo run --release -p qcf-mixnet --example mixing_costs [ROWS [THREADS [THRESHOLD]]]`
 
@@ -39,12 +39,21 @@ fn main() -> Result<()> {
     measure_group(rng);
     let (key_set, key_shares) = measure_dkg(threshold, rng)?;
     let rows = measure_envelopes(&key_set, row_count.min(SEND_COUNT), rng)?;
-    let output = measure_hop(key_set.get_encryption_key(), &rows, row_count, rng)?;
-    measure_slice(&key_set, &key_shares, &output, rng)
+    let (output, [input_time, hop_time]) = measure_hop(&key_set, &rows, row_count, rng)?;
+    let other_time = input_time + measure_slice(&key_set, &key_shares, &output, rng)?;
+    for hop_count in [threshold.div_ceil(2), threshold] {
+        let name = format!("row: all servers, with {hop_count} hops");
+        println!("{name:<44}{:>12.2?}", other_time + hop_time * hop_count.into());
+    }
+    Ok(())
 }
 
-/// Prints the time of `step` divided by `item_count`, and returns its last result.
-fn measure_step<T>(name: &str, item_count: usize, mut step: impl FnMut() -> T) -> T {
+fn measure_step<T>(name: &str, item_count: usize, step: impl FnMut() -> T) -> T {
+    time_step(name, item_count, step).0
+}
+
+/// Prints the time of `step` divided by `item_count`, and returns its last result with that time.
+fn time_step<T>(name: &str, item_count: usize, mut step: impl FnMut() -> T) -> (T, Duration) {
     let mut times = Vec::new();
     loop {
         let start = Instant::now();
@@ -55,7 +64,7 @@ fn measure_step<T>(name: &str, item_count: usize, mut step: impl FnMut() -> T) -
             let [measured, charged] =
                 [times[times.len() / 2], charged].map(|time| time / item_count as u32);
             println!("{name:<44}{measured:>12.2?}{charged:>12.2?}");
-            return result;
+            return (result, measured);
         }
     }
 }
@@ -145,53 +154,67 @@ fn measure_envelopes(key_set: &DecodedKeySet, count: usize, rng: &mut StdRng) ->
     verified.into_iter().map(|row| Ok(*row?.get_row())).collect()
 }
 
+/// Also returns what all servers spend on a row of the first input, and on a row of one hop.
 fn measure_hop(
-    key: &DecodedKey,
+    key_set: &DecodedKeySet,
     rows: &[Row],
     row_count: usize,
     rng: &mut StdRng,
-) -> Result<RowList> {
+) -> Result<(RowList, [Duration; 2])> {
+    let (key, threshold) = (key_set.get_encryption_key(), u32::from(key_set.get_threshold()));
     let (context, cover_count) =
         (HopContext { batch: BATCH, hop: 0, author: 0 }, row_count - rows.len());
-    let input = measure_step("row: derive the first input", row_count, || {
+    let (input, input_time) = time_step("row: derive the first input", row_count, || {
         DecodedRows::create_first_input(&BATCH, rows, cover_count as u32)
-    })?;
+    });
+    let input = input?;
     measure_step("row: precompute a hop", row_count, || {
         ShuffleSecret::generate(key, row_count, rng)
     })?;
-    let Shuffle { output, proof, .. } =
-        measure_step("row: precompute, shuffle and prove", row_count, || {
-            ShuffleSecret::generate(key, row_count, rng)?.shuffle(&context, &input, rng)
-        })?;
+    let (shuffle, author_time) = time_step("row: precompute, shuffle and prove", row_count, || {
+        ShuffleSecret::generate(key, row_count, rng)?.shuffle(&context, &input, rng)
+    });
+    let Shuffle { output, proof, .. } = shuffle?;
     measure_step("row: decode an input", row_count, || output.decode())?;
-    measure_step("row: verify a hop", row_count, || proof.verify(key, &context, &input, &output))?;
-    Ok(output)
+    let (verified, attester_time) =
+        time_step("row: verify a hop", row_count, || proof.verify(key, &context, &input, &output));
+    verified?;
+    Ok((output, [input_time * threshold, author_time + attester_time * (threshold - 1)]))
 }
 
+/// Returns what all servers spend on the decryption of a row.
 fn measure_slice(
     key_set: &DecodedKeySet,
     key_shares: &[KeyShares],
     output: &RowList,
     rng: &mut StdRng,
-) -> Result<()> {
-    let slice = decode_first_slice(output)?;
-    let count = slice.get_row_count();
-    let list = measure_step("row: create shares", count, || {
+) -> Result<Duration> {
+    let count = output.get_row_count().min(SLICE_ROW_COUNT);
+    let (slice, slice_time) =
+        time_step("row: decode a slice", count, || decode_first_slice(output));
+    let slice = slice?;
+    let (list, shares_time) = time_step("row: create shares", count, || {
         slice.create_shares(key_set, &key_shares[0], rng)
-    })?;
-    measure_step("row: verify one share list", count, || slice.verify_shares(key_set, &list))?;
+    });
+    let list = list?;
+    let (verified, list_time) =
+        time_step("row: verify one share list", count, || slice.verify_shares(key_set, &list));
+    verified?;
     let lists = create_share_lists(&slice, key_set, key_shares, rng)?;
-    let plaintexts =
-        measure_step("row: combine share lists", count, || slice.combine_shares(key_set, &lists))?;
-    let (statement, _) = measure_step("row: attest", count, || {
-        slice.attest(key_set, &key_shares[0], &plaintexts, rng)
-    })?;
-    measure_step("row: decode the record", count, || plaintexts.decode_records(LOG_COUNT));
+    let (plaintexts, combination_time) =
+        time_step("row: combine share lists", count, || slice.combine_shares(key_set, &lists));
+    let plaintexts = plaintexts?;
+    let (attestation, attestation_time) =
+        time_step("row: attest", count, || slice.attest(key_set, &key_shares[0], &plaintexts, rng));
+    let (statement, _) = attestation?;
+    let (_, record_time) =
+        time_step("row: decode the record", count, || plaintexts.decode_records(LOG_COUNT));
     let shares =
         key_shares.iter().map(|shares| Ok(slice.attest(key_set, shares, &plaintexts, rng)?.1));
     let shares = shares.collect::<Result<Vec<_>>>()?;
     measure_step("voter: verify a slice", 1, || statement.verify(key_set, &shares))?;
-    Ok(())
+    let server_time = slice_time + shares_time + list_time + attestation_time + record_time;
+    Ok(server_time * key_set.get_threshold().into() + combination_time)
 }
 
 fn create_share_lists(

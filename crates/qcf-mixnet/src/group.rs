@@ -79,7 +79,8 @@ pub(crate) fn decode_all<T: Copy + Default + Send>(
     elements: &[Element],
     decode: impl Fn(&Element) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
-    let mut values = vec![T::default(); elements.len()];
+    // Each thread takes the page faults of its own part.
+    let mut values: Vec<T> = rayon::iter::repeat_n(T::default(), elements.len()).collect();
     (values.par_iter_mut().zip(elements))
         .try_for_each(|(value, bytes)| decode(bytes).map(|decoded| *value = decoded))?;
     Ok(values)

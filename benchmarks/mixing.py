@@ -1,0 +1,94 @@
+#!/usr/bin/env python3
+"""Times one large batch on real server processes, with a round trip of 100 ms.
+
+It prints one JSON object: the time from the batch's close to its receipts, and the CPU
+time of all servers' mixing threads for each row. It fails if the lab finds a violation.
+It needs Linux.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+SEND_COUNT = 100
+SLOT_S = 5
+# A compressed slot has 10 minutes of cover, and 2 million users have 2,048 mailboxes.
+COVER_PER_MAILBOX = 4
+
+
+def write_trace(options: argparse.Namespace, path: Path) -> None:
+    command = [options.lab, "generate", "peak", "--servers", str(options.servers)]
+    header, *events = map(json.loads, subprocess.check_output(command).splitlines())
+    header |= {
+        "users": 2_000_000 * 2**options.mailbox_bits // 2048,
+        "slot_s": SLOT_S,
+        "compressed_slot": True,
+    }
+    sends = [event for event in events if event["op"] == "send"][:SEND_COUNT]
+    path.write_text("".join(json.dumps(line) + "\n" for line in [header, *sends]))
+
+
+def list_threads(pid: int) -> Iterator[Path]:
+    """Yields the directories in /proc of the threads of a process and its descendants."""
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        yield thread
+        for child in (thread / "children").read_text().split():
+            yield from list_threads(int(child))
+
+
+def measure_mixing_cpu_s(process: subprocess.Popen[bytes]) -> float:
+    """Samples the threads until the process ends."""
+    ticks_by_thread = {}
+    while process.poll() is None:
+        try:
+            for thread in list_threads(process.pid):
+                name, fields = (thread / "stat").read_text().rsplit(")", 1)
+                if name.endswith("(qcf-mixing"):
+                    ticks_by_thread[thread] = sum(map(int, fields.split()[11:13]))
+        except OSError:
+            pass  # A thread has ended, and the next sample reads the others.
+        time.sleep(0.5)
+    return sum(ticks_by_thread.values()) / os.sysconf("SC_CLK_TCK")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--lab", default="target/release/qcf-lab")
+    parser.add_argument("--servers", type=int, default=40)
+    parser.add_argument("--threads", type=int, default=4, help="that mix, per server")
+    parser.add_argument(
+        "--mailbox-bits",
+        type=int,
+        default=12,
+        help="the batch has 4 rows of cover for each mailbox",
+    )
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        trace, report_file = Path(name, "trace.jsonl"), Path(name, "report.json")
+        write_trace(options, trace)
+        command = [options.lab, "replay", trace, "--rtt-ms", "100"]
+        command += ["--dir", Path(name, "cluster"), "--report", report_file]
+        command += ["--history", Path(name, "history.jsonl")]
+        variables = os.environ | {"RAYON_NUM_THREADS": str(options.threads)}
+        process = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=variables)
+        cpu_s = measure_mixing_cpu_s(process)
+        if process.returncode != 0:
+            raise subprocess.CalledProcessError(process.returncode, command)
+        report = json.loads(report_file.read_text())
+    row_count = SEND_COUNT + COVER_PER_MAILBOX * (2**options.mailbox_bits + 1)
+    result = {
+        "row_count": row_count,
+        "duration_s": round(report["submit"]["p50_ms"] / 1000, 1),
+        "cpu_ms_per_row": round(1000 * cpu_s / row_count, 1),
+        "max_memory_bytes": max(it["max_memory_bytes"] for it in report["servers"]),
+    }
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()
