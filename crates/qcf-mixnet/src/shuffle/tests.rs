@@ -185,17 +185,18 @@ fn each_field_and_the_output_change_every_later_challenge() {
 /// A sum below 2^128 or above 2^159 would show that a row's weight is small or large.
 #[test]
 fn author_discards_an_attempt_whose_masked_weight_is_out_of_range() {
-    let (mut servers, input) = (Servers::new(2, 4, 1), create_input(ROW_COUNT));
-    let (key, rng) = (servers.get_key(), &mut servers.rng);
-    let secret = ShuffleSecret::generate(&key, ROW_COUNT, rng).unwrap();
     let min_sum = Scalar::from(u128::MAX) + Scalar::ONE;
     let end = min_sum * Scalar::from(1_u32 << 31);
-    for (mask, is_kept) in
-        [(Scalar::ZERO, false), (min_sum, true), (end - min_sum, true), (end - Scalar::ONE, false)]
-    {
-        let mut masks = [min_sum; ROW_COUNT];
-        masks[3] = mask;
-        assert_eq!(secret.try_prove(&HOP, &input, &input, &masks, rng).is_some(), is_kept);
+    let sums = [min_sum - Scalar::ONE, min_sum, end - Scalar::ONE, end];
+    assert_eq!(sums.each_ref().map(prover::is_masked), [false, true, true, false]);
+    let (mut servers, input) = (Servers::new(2, 4, 1), create_input(ROW_COUNT));
+    let (key, rng) = (servers.get_key(), &mut servers.rng);
+    for mask in [Scalar::ZERO, end - Scalar::ONE] {
+        let mut secret = ShuffleSecret::generate(&key, ROW_COUNT, rng).unwrap();
+        // The attempt's commitment is to another mask, so only a new attempt gives a valid proof.
+        secret.attempt.weight_masks[3] = mask;
+        let Shuffle { output, proof, .. } = secret.shuffle(&HOP, &input, rng).unwrap();
+        proof.verify(&key, &HOP, &input, &output).unwrap();
     }
 }
 

@@ -11,7 +11,7 @@ use qcf_mixnet::DecodedRows;
 use qcf_protocol::{
     Network, ServerIndex, Signers,
     mailbox::split_into_pages,
-    mixing::{BatchId, ENVELOPE_RECORD_COUNT, StoredEnvelope, Transaction},
+    mixing::{BatchId, ENVELOPE_RECORD_COUNT, HopId, StoredEnvelope, Transaction},
 };
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::{Semaphore, watch};
@@ -20,6 +20,7 @@ use super::{
     audit_cache::AuditCache,
     download::WINDOW_PART_COUNT,
     evidence::{Evidence, SignedClaim},
+    preparation::PreparedHop,
     turns::{Penalties, TimeoutEstimator},
     workers::{Priority, WorkerQueue},
 };
@@ -48,6 +49,8 @@ pub struct Environment<E: Runtime> {
     /// The output that this server has last made or verified for each batch, which the next hop is likely
     /// to read.
     pub(super) decoded_outputs: Mutex<BTreeMap<BatchId, Arc<DecodedRows>>>,
+    /// For the hops that this server expects to author.
+    pub(super) prepared_hops: Mutex<BTreeMap<HopId, PreparedHop>>,
     pub(super) audit_cache: OnceLock<Arc<AuditCache>>,
     pub(super) hooks: Arc<dyn Hooks>,
     download_windows: Mutex<BTreeMap<PeerKey, Arc<Semaphore>>>,
@@ -95,6 +98,7 @@ impl<E: Runtime> Environment<E> {
             penalties: Mutex::default(),
             combinations: Mutex::default(),
             decoded_outputs: Mutex::default(),
+            prepared_hops: Mutex::default(),
             download_windows: Mutex::default(),
             workers: WorkerQueue::default(),
         }

@@ -7,9 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use qcf_consensus::Runtime;
 use qcf_crypto::multisig::Signature;
-use qcf_mixnet::{
-    DecodedRows, HopContext, ROW_SIZE, Row, RowList, Shuffle, ShuffleProof, ShuffleSecret,
-};
+use qcf_mixnet::{DecodedRows, HopContext, ROW_SIZE, Row, RowList, Shuffle, ShuffleProof};
 use qcf_protocol::{
     ServerIndex,
     mixing::{Attestations, HopCertificate, HopStatement, SignedHop, Transaction},
@@ -21,13 +19,13 @@ use super::{
     evidence::Evidence,
     jobs::JobOutput,
     step::Step,
+    stripes::DownloadedHop,
 };
 use crate::{hooks::MixingFault, replica::time::RoundTrips};
 
 /// The prices of one row on the meter.
 const DECODING_COST: Duration = Duration::from_micros(50);
-const SHUFFLE_COST: Duration = Duration::from_micros(460);
-const VERIFICATION_COST: Duration = Duration::from_micros(180);
+const VERIFICATION_COST: Duration = Duration::from_micros(130);
 /// The wait for the repair of damaged envelopes.
 const REPAIR_INTERVAL: RoundTrips = RoundTrips(10.0);
 
@@ -36,7 +34,7 @@ pub struct OwnHop {
     hop: SignedHop,
     output: RowList,
     proof: ShuffleProof,
-    _offered_blobs: [OfferedBlob; 2],
+    _offered_blobs: Vec<OfferedBlob>,
 }
 
 impl<E: Runtime> Step<E> {
@@ -87,27 +85,12 @@ impl<E: Runtime> Step<E> {
         {
             return Ok(None);
         }
-        let download_blob = |digest, size| {
-            self.environment.download_blob(
-                self.get_peer_key(author),
-                digest,
-                0..size as u64,
-                failure_count,
-            )
-        };
-        let download = async {
-            let output =
-                download_blob(statement.output_digest, RowList::get_size(row_count)).await?;
-            Some((
-                output,
-                download_blob(statement.proof_digest, ShuffleProof::get_size(row_count)).await?,
-            ))
-        };
+        let download = self.download_hop(&statement, failure_count);
         let (downloaded, input) = futures::try_join!(download.map(Ok), self.load_input())?;
+        let Some(DownloadedHop { output, proof, own_stripe }) = downloaded else { return Ok(None) };
         let input_digest = input.get_digest();
         // Bytes that the author has not signed are no evidence against it.
         let parse = move || {
-            let (output, proof) = downloaded?;
             let (output, proof) =
                 (RowList::from_bytes(output).ok()?, ShuffleProof::from_bytes(proof).ok()?);
             ([input_digest, output.get_digest(), proof.compute_digest()]
@@ -117,8 +100,8 @@ impl<E: Runtime> Step<E> {
         let Some((output, proof)) = self.environment.run_blocking(|| Ok(parse())).await? else {
             return Ok(None);
         };
-        let (key, context) =
-            (self.key_set.get_encryption_key().clone(), self.create_hop_context(author));
+        let key = self.key_set.get_encryption_key().clone();
+        let context = HopContext { batch: self.context, hop: self.id.index, author };
         let verify = {
             let (output, proof) = (output.clone(), proof.clone());
             move |_: &mut _| proof.verify(&key, &context, &input, &output)
@@ -130,38 +113,25 @@ impl<E: Runtime> Step<E> {
             return Ok(None);
         };
         self.keep_decoded_output(decoded);
+        self.output_verification.notify_one();
         Ok(Some((
             JobResult::HopAttested(self.save_and_sign(statement, output, proof).await?),
-            None,
+            own_stripe,
         )))
     }
 
     async fn shuffle_input(&self) -> anyhow::Result<OwnHop> {
-        let (input, row_count) = (self.load_input().await?, self.batch.count_rows());
-        let (key, context) =
-            (self.key_set.get_encryption_key().clone(), self.create_hop_context(self.own_index));
-        let input_digest = input.get_digest();
-        let [has_other_hop, has_repeated_row] = [MixingFault::InvalidHop, MixingFault::RepeatedRow]
-            .map(|fault| self.environment.hooks.has_mixing_fault(fault));
-        let generate = match self.environment.hooks.keeps_row_order(&self.network, &self.id) {
-            true => ShuffleSecret::generate_unpermuted,
-            false => ShuffleSecret::generate,
-        };
-        // The secret lives for this one call, so it never meets a second input.
-        let shuffle = move |rng: &mut _| {
-            let context = HopContext { hop: context.hop + u16::from(has_other_hop), ..context };
-            let mut shuffle = generate(&key, row_count, rng)?.shuffle(&context, &input, rng)?;
-            if has_repeated_row {
-                let bytes = shuffle.output.as_bytes();
-                shuffle.output = RowList::from_bytes(
-                    [&bytes[..bytes.len() - ROW_SIZE], &bytes[..ROW_SIZE]].concat(),
-                )?;
-            }
-            anyhow::Ok((shuffle.proof.compute_digest(), shuffle))
-        };
-        let cost = SHUFFLE_COST * row_count as u32;
-        let (proof_digest, Shuffle { output, proof, decoded_output }) =
-            self.environment.compute(self.get_priority(true), cost, shuffle).await??;
+        let (input_digest, Shuffle { mut output, proof, decoded_output }) =
+            self.obtain_shuffle().await?;
+        if self.environment.hooks.has_mixing_fault(MixingFault::RepeatedRow) {
+            let bytes = output.as_bytes();
+            output = RowList::from_bytes(
+                [&bytes[..bytes.len() - ROW_SIZE], &bytes[..ROW_SIZE]].concat(),
+            )?;
+        }
+        let hashed_proof = proof.clone();
+        let proof_digest =
+            self.environment.run_blocking(move || Ok(hashed_proof.compute_digest())).await?;
         self.keep_decoded_output(decoded_output);
         let statement = HopStatement {
             key_number: self.batch.key_number,
@@ -175,12 +145,13 @@ impl<E: Runtime> Step<E> {
             &self.environment.replica.blobs,
             Bytes::from_owner(BytesOwner(proof.clone(), ShuffleProof::as_bytes)),
         );
+        let mut offered_blobs =
+            self.offer_stripes(&statement, output.clone(), proof.clone()).await?;
+        offered_blobs
+            .extend([blobs.offer_rows(&output), blobs.offer_blob(proof_digest, proof_bytes)]);
         Ok(OwnHop {
             hop: statement.sign_as_author(&self.network, &self.roster_keys.signing_key),
-            _offered_blobs: [
-                blobs.offer_rows(&output),
-                blobs.offer_blob(proof_digest, proof_bytes),
-            ],
+            _offered_blobs: offered_blobs,
             proof,
             output,
         })
@@ -211,11 +182,7 @@ impl<E: Runtime> Step<E> {
         self.environment.run_blocking(save).await
     }
 
-    fn create_hop_context(&self, author: ServerIndex) -> HopContext {
-        HopContext { batch: self.context, hop: self.id.index, author }
-    }
-
-    async fn load_input(&self) -> anyhow::Result<Arc<DecodedRows>> {
+    pub async fn load_input(&self) -> anyhow::Result<Arc<DecodedRows>> {
         let (priority, cost) =
             (self.get_priority(false), DECODING_COST * self.batch.count_rows() as u32);
         let load = async || {

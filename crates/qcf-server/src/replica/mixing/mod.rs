@@ -13,11 +13,13 @@ mod evidence;
 mod export;
 mod hop;
 mod jobs;
+mod preparation;
 mod schedule;
 mod share_files;
 mod slice;
 mod status;
 mod step;
+mod stripes;
 mod turns;
 mod upload;
 mod workers;
@@ -147,6 +149,10 @@ impl<E: Runtime> Mixer<E> {
                 && !mixing.batches[id].is_shuffled(&tip.network)
         };
         self.environment.decoded_outputs.lock().retain(|id, _| is_shuffling(id));
+        let is_pending = |id: &HopId| {
+            is_shuffling(&id.batch) && *id >= mixing.batches[&id.batch].get_next_hop(id.batch)
+        };
+        self.environment.prepared_hops.lock().retain(|id, _| is_pending(id));
         let blobs = self.environment.replica.blobs.clone();
         let obsolete_names = blobs.take_obsolete_outputs(mixing);
         if !obsolete_names.is_empty() {
@@ -192,7 +198,8 @@ impl<E: Runtime> Mixer<E> {
             .filter(|server| !earlier_authors.contains(server))
             .collect::<Vec<_>>();
         let duration_ms = environment.get_now_ms().saturating_sub(step.start_ms);
-        if slow_servers.is_empty() && later_authors.len() == 1 {
+        // The first author cannot prepare its hop, and so takes twice as long as the others.
+        if slow_servers.is_empty() && later_authors.len() == 1 && id.index > 0 {
             slow_servers
                 .extend(timeouts.is_late(step.row_count, duration_ms).then_some(later_authors[0]));
         }
@@ -295,10 +302,10 @@ fn list_due_hops(tip: &Tip, mixing: &MixingState) -> Vec<HopId> {
     let unshuffled = (mixing.batches.iter())
         .filter(|(_, batch)| batch.closing_ms.is_some() && !batch.is_shuffled(&tip.network));
     let decryptable = mixing.find_decryptable_batch(&tip.network, tip.ledger.time_ms);
-    let is_ready = |(_, batch): &(_, &Batch)| {
-        decryptable.is_some()
-            && batch.is_shuffled(&tip.network)
-            && batch.slot.end_ms <= tip.ledger.time_ms
+    let is_ready = |(id, batch): &(&BatchId, &Batch)| {
+        let has_begun =
+            |oldest: BatchId| id.slot == oldest.slot || batch.slot.end_ms <= tip.ledger.time_ms;
+        decryptable.is_some_and(has_begun) && batch.is_shuffled(&tip.network)
     };
     let later = mixing.batches.iter().skip(1).take(DECRYPTED_AHEAD_COUNT).filter(is_ready);
     select_oldest(unshuffled.map(|(id, batch)| (*id, batch.count_rows())))

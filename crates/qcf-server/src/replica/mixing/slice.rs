@@ -242,14 +242,14 @@ impl<E: Runtime> Step<E> {
             "batch {} is decrypted before its last hop",
             self.id.batch
         );
-        let output = self.load_previous_output().await?.clone();
-        let context = self.create_slice_context(index);
-        let cost = DECODING_COST * SLICE_ROW_COUNT.min(output.get_row_count()) as u32;
-        let slice = self
-            .environment
-            .compute(self.get_priority(false), cost, move |_| Slice::decode(&context, &output))
-            .await?;
-        Ok(Arc::new(slice?))
+        let decode = async || {
+            let output = self.load_previous_output().await?.clone();
+            let context = self.create_slice_context(index);
+            let cost = DECODING_COST * SLICE_ROW_COUNT.min(output.get_row_count()) as u32;
+            let decode = move |_: &mut _| Slice::decode(&context, &output).map(Arc::new);
+            Ok(self.environment.compute(self.get_priority(false), cost, decode).await??)
+        };
+        self.slices[index as usize].get_or_try_init(decode).await.cloned()
     }
 
     /// Returns `None` unless the key directory has valid shares. A later call reads it again.

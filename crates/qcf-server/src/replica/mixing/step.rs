@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::{PeerKey, Runtime};
-use qcf_mixnet::{BatchContext, DecodedKeySet, DecodedRows, KeyShares, RowList};
+use qcf_mixnet::{BatchContext, DecodedKeySet, DecodedRows, KeyShares, RowList, Slice};
 use qcf_protocol::{
     Network, ServerIndex, Signers,
     mixing::{BatchId, HopId, Statement, get_threshold},
@@ -55,7 +55,10 @@ pub struct Step<E: Runtime> {
     pub decoded_input: OnceCell<Arc<DecodedRows>>,
     /// It is kept between this server's turns, so that it shuffles once.
     pub own_hop: OnceCell<OwnHop>,
+    /// By index. A server mostly gives shares of a slice and then attests it.
+    pub slices: Vec<OnceCell<Arc<Slice>>>,
     pub key_shares: OnceCell<Arc<KeyShares>>,
+    pub output_verification: Notify,
     output_loss: Notify,
 }
 
@@ -98,11 +101,13 @@ impl<E: Runtime> Step<E> {
             share_number: key.share_number,
             threshold: get_threshold(server_count),
             timeout_ms,
+            slices: orders.iter().map(|_| OnceCell::new()).collect(),
             orders,
             previous_output: OnceCell::new(),
             decoded_input: OnceCell::new(),
             own_hop: OnceCell::new(),
             key_shares: OnceCell::new(),
+            output_verification: Notify::new(),
             output_loss: Notify::new(),
             batch,
             environment,
@@ -117,6 +122,11 @@ impl<E: Runtime> Step<E> {
         tasks.push(
             self.report_output_loss().map(|result| result.map(|()| Completion::Nothing)).boxed(),
         );
+        let first_author = self.find_next_author(None);
+        if first_author.and_then(|it| self.find_next_author(Some(it))) == Some(self.own_index) {
+            let preparation = self.prepare_next_hop();
+            tasks.push(preparation.map(|result| result.map(|()| Completion::Nothing)).boxed());
+        }
         let (mut elapsed_ms, mut idle_ms, mut last_height, mut is_probing) = (0, 0, 0, false);
         let mut tick = environment.sleep(RoundTrips(0.0)).boxed();
         loop {
@@ -192,10 +202,12 @@ impl<E: Runtime> Step<E> {
 
     /// Returns this server, and then the others in the order in which it asks them for the hop or for the
     /// slice `index`. The last hop's attesters have just answered in time, and hold the next hop's input.
+    /// The next hop's author precedes them, since it needs this hop's output in any case.
     pub fn list_responders(&self, index: u32) -> Vec<ServerIndex> {
         let mut order = self.orders[index as usize].clone();
         let own_position = order.iter().position(|server| *server == self.own_index);
         order.rotate_left(own_position.expect("an order has every server"));
+        let next_author = self.find_next_author(Some(self.own_index));
         let (connected, penalties) =
             (self.list_connected_servers(), self.environment.penalties.lock());
         let [responders, authors, combiners] =
@@ -208,7 +220,8 @@ impl<E: Runtime> Step<E> {
         };
         order[1..].sort_by_key(|&it| {
             let is_penalized = authors.contains(it) || combiners.contains(it);
-            (!connected.contains(it), responders.contains(it), !is_preferred(it), is_penalized)
+            let preference = (Some(it) != next_author, !is_preferred(it), is_penalized);
+            (!connected.contains(it), responders.contains(it), preference)
         });
         order
     }
@@ -246,7 +259,20 @@ impl<E: Runtime> Step<E> {
         self.batch.is_shuffled(&self.network)
     }
 
-    fn list_connected_servers(&self) -> Signers {
+    /// Returns the server whose turn comes first in this hop, or in the next one if `author` takes this one.
+    fn find_next_author(&self, author: Option<ServerIndex>) -> Option<ServerIndex> {
+        let connected = self.list_connected_servers();
+        let penalized = self.environment.penalties.lock().authors.list_servers();
+        let authors = Vec::from_iter(self.batch.authors.iter().copied().chain(author));
+        let server_count = self.network.get_config().roster.members.len();
+        let order = (authors.len() < self.threshold)
+            .then(|| list_hop_order(&self.id, &authors, server_count))?;
+        order
+            .into_iter()
+            .find(|&it| connected.contains(it) && !penalized.contains(it) && !authors.contains(&it))
+    }
+
+    pub fn list_connected_servers(&self) -> Signers {
         self.environment.list_connected_servers(&self.network, self.own_index)
     }
 

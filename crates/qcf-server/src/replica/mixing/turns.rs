@@ -16,15 +16,15 @@ const SAMPLE_COUNT: usize = 32;
 const MEDIAN_FACTOR: f64 = 3.0;
 /// A hop's messages and its block take about this many round trips.
 const HOP_ROUND_TRIP_COUNT: f64 = 10.0;
-/// Shuffling, sending and verifying one row, on one core.
-const ROW_MS: f64 = 1.0;
+/// Shuffling, sending and verifying one row, on two cores and without preparation.
+const ROW_MS: f64 = 0.35;
 /// The limits of the timeout, as multiples of the duration that follows from those two. Liars that are
 /// slow on purpose raise it to the upper one at most.
 const MIN_FACTOR: f64 = 1.5;
 const INITIAL_FACTOR: f64 = 3.0;
 const MAX_FACTOR: f64 = 12.0;
-/// A hop is late once it has taken this multiple of the median, and these round trips for failed views.
-const LATE_FACTOR: f64 = 1.5;
+/// A hop is late once it has taken this part of the timeout, and these round trips for failed views.
+const LATE_FRACTION: f64 = 0.5;
 const LATE_ROUND_TRIP_COUNT: u64 = 50;
 /// The servers of this many latest turns work on a hop or a slice. An earlier one stops.
 const MAX_ACTIVE_COUNT: usize = 3;
@@ -71,9 +71,8 @@ impl TimeoutEstimator {
     /// An author that finishes just before each timeout would otherwise keep its turns.
     pub fn is_late(&self, row_count: usize, duration_ms: u64) -> bool {
         let excess_ms = duration_ms.saturating_sub(LATE_ROUND_TRIP_COUNT * self.round_trip_ms);
-        self.find_median().is_some_and(|median| {
-            excess_ms as f64 > LATE_FACTOR * median * self.get_expected_ms(row_count)
-        })
+        let limit_ms = LATE_FRACTION * self.get_timeout_ms(row_count) as f64;
+        !self.samples.is_empty() && excess_ms as f64 > limit_ms
     }
 
     fn find_median(&self) -> Option<f64> {
@@ -193,24 +192,27 @@ mod tests {
     #[test]
     fn the_timeout_follows_the_median_hop_within_its_limits() {
         let mut estimator = TimeoutEstimator::new(100);
-        assert_eq!(estimator.get_timeout_ms(9000), 30_000);
-        [2000, 2000, 900_000]
+        assert_eq!(estimator.get_timeout_ms(20_000), 24_000);
+        [4500, 4500, 900_000]
             .into_iter()
-            .for_each(|duration_ms| estimator.record_hop(1000, duration_ms));
-        assert_eq!(estimator.get_timeout_ms(19_000), 60_000);
-        for (duration_ms, expected_ms) in [(u64::MAX, 120_000), (0, 15_000)] {
+            .for_each(|duration_ms| estimator.record_hop(10_000, duration_ms));
+        assert_eq!(estimator.get_timeout_ms(40_000), 45_000);
+        for (duration_ms, expected_ms) in [(u64::MAX, 96_000), (0, 12_000)] {
             (0..SAMPLE_COUNT).for_each(|_| estimator.record_hop(1000, duration_ms));
-            assert_eq!(estimator.get_timeout_ms(9000), expected_ms);
+            assert_eq!(estimator.get_timeout_ms(20_000), expected_ms);
         }
     }
 
     #[test]
     fn a_hop_is_late_long_before_its_timeout() {
-        let mut estimator = TimeoutEstimator::new(100);
-        assert!(!estimator.is_late(80_000, u64::MAX));
-        estimator.record_hop(80_000, 27_000);
-        assert_eq!(estimator.get_timeout_ms(80_000), 121_500);
-        assert_eq!([45_000, 46_000].map(|it| estimator.is_late(80_000, it)), [false, true]);
+        for (median_ms, timeout_ms, limit_ms) in [(29_000, 87_000, 48_500), (7000, 43_500, 26_750)]
+        {
+            let mut estimator = TimeoutEstimator::new(100);
+            assert!(!estimator.is_late(80_000, u64::MAX));
+            estimator.record_hop(80_000, median_ms);
+            assert_eq!(estimator.get_timeout_ms(80_000), timeout_ms);
+            assert_eq!([0, 1].map(|it| estimator.is_late(80_000, limit_ms + it)), [false, true]);
+        }
     }
 
     #[test]

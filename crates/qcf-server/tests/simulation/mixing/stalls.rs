@@ -1,5 +1,6 @@
 //! What connected servers cost that stall or trickle.
 
+use qcf_mixnet::{RowList, ShuffleProof};
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage};
 use qcf_testing::{
     byzantine::mixing::{
@@ -62,6 +63,42 @@ fn a_server_downloads_an_output_past_slow_and_lying_attesters() {
         let has_shares = |_: &Cluster| receiver.try_recv().is_ok();
         let duration_ms = cluster.wait_until("another server gives shares", 3500, has_shares).await;
         println!("{duration_ms} ms, and then {} ms", cluster.wait_for_deliveries(60_000).await);
+    });
+}
+
+/// An author that supplied each of its three attesters would upload 300% of the hop.
+#[test]
+fn attesters_exchange_the_stripes_of_a_large_hop_and_its_author_replaces_faulty_holders() {
+    // 2,250 rows of cover make a hop of just over 1 MiB.
+    Setup { cover_per_mailbox_per_hour: 1_620_000, ..Setup::for_mixing(10) }.run(async |cluster| {
+        start_batches(cluster, 1).await;
+        let (sender, receiver) = std::sync::mpsc::channel();
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+            if let Some(RecoveryMessage::Response(_, Some(QueryResponse::Blob(Some(part))))) =
+                decode_recovery_message(&message)
+            {
+                _ = sender.send((message.sender, part.len()));
+            }
+            Some(message)
+        }));
+        let get_batch = |it: &Cluster| it.get_mixing_state().batches.pop_first().unwrap().1;
+        let mut uploads = Vec::new();
+        // An author attests the later hops, and so holds one of their stripes.
+        let faults = [ResponseFault::CorruptedBlobs, ResponseFault::SilentBlobs];
+        for index in 0..3 {
+            let is_committed = |it: &Cluster| get_batch(it).authors.len() > index;
+            cluster.wait_until("the hop is committed", 6000, is_committed).await;
+            let batch = get_batch(cluster);
+            let (author, row_count) = (usize::from(batch.authors[index]), batch.count_rows());
+            let sizes = receiver.try_iter().filter(|it| it.0 == author).map(|it| it.1);
+            let size = RowList::get_size(row_count) + ShuffleProof::get_size(row_count);
+            uploads.push(100 * sizes.sum::<usize>() / size);
+            if let Some(&fault) = faults.get(index) {
+                cluster.add_attack(author, FaultyResponder::new(fault));
+            }
+        }
+        // Two honest attesters each lack one stripe, and then one lacks two.
+        assert_eq!(uploads, [100, 166, 166]);
     });
 }
 
