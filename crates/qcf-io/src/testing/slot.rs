@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// More clusters than this wait for the disk, however many cores there are.
-const MAX_SLOT_COUNT: usize = 8;
+/// A test cluster mostly waits for its slots, but all clusters share the syncs of one disk.
+const MAX_SLOT_COUNT: usize = 16;
 /// Long enough for every other test to finish first.
 const SLOT_TIMEOUT: Duration = Duration::from_secs(3600);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
