@@ -2,13 +2,11 @@
 
 #![no_main]
 
-use qcf_crypto::ed25519::Signature;
 use qcf_fuzz::{CHECKPOINT, NETWORK};
 use qcf_protocol::read::{Index, ReadChunk, ReadRequest, StreamProgress};
 use qcf_protocol::registration::verify_notice;
 use qcf_protocol::{
-    Address, EpochRange, GroupReceipts, LogId, Nonce, ReceiptFile, Record, RecordGroup, Request,
-    Response,
+    Address, EpochRange, LogId, Nonce, ReceiptFile, Request, Response,
     mixing::{Acceptance, ManifestRange, MixingRequest, MixingResponse},
     registration::RevocationList,
 };
@@ -40,12 +38,6 @@ fn check_request(request: Request) {
             let (time_ms, period) = (CHECKPOINT.get_header().time_ms, submission.log.period);
             NETWORK.get_schedule().admits_record(time_ms, period, submission.record.get_expiry_s());
         }
-        Request::SubmitGroup(submission) => {
-            let server = &NETWORK.get_config().roster.members[0].descriptor.identity_key;
-            let _ = submission.verify_recipient(&NETWORK, server);
-            let _ = submission.group.check_records(&NETWORK);
-            let _ = submission.group.verify_pass(&NETWORK, &submission.group.compute_id());
-        }
         Request::SubmitChange(change) => _ = change.verify(&NETWORK),
         Request::Transitions(epoch) => {
             _ = EpochRange::starting_at(epoch).collect_transitions(&NETWORK)
@@ -55,10 +47,7 @@ fn check_request(request: Request) {
                 submission.envelopes.iter().for_each(|envelope| _ = envelope.compute_key());
             }
         }
-        Request::Registration(_)
-        | Request::Readiness(_)
-        | Request::PassCount { .. }
-        | Request::ProbeShare(_) => {}
+        Request::Registration(_) | Request::Readiness(_) | Request::ProbeShare(_) => {}
     }
 }
 
@@ -73,14 +62,6 @@ fn check_response(response: Response) {
         }
         Response::Fresh(_, proof, _) => _ = proof.verify(&Nonce([0; 32]), &CHECKPOINT),
         Response::Receipt(proof) => _ = proof.verify_under(&NETWORK, CHECKPOINT.clone()),
-        Response::GroupReceipts(receipts) => {
-            let record = (LogId { period: 0, mailbox: 0 }, Record([0; _]));
-            let records = vec![record; receipts.proofs.len()];
-            let group = RecordGroup { slot: 0, records, pass: Signature([0; _]) };
-            let receipts =
-                GroupReceipts { checkpoint: CHECKPOINT.get_checkpoint().clone(), ..*receipts };
-            let _ = receipts.verify_under(&NETWORK, CHECKPOINT.clone(), &group);
-        }
         Response::Transitions(transitions) => {
             let mut network = NETWORK.clone();
             _ = transitions
@@ -100,7 +81,6 @@ fn check_response(response: Response) {
         },
         Response::Registration(_)
         | Response::Readiness(_)
-        | Response::PassCount(_)
         | Response::ProbeShare(_)
         | Response::Rejected(_) => {}
     }

@@ -9,11 +9,10 @@ use qcf_channel::gateway::Handler;
 use qcf_channel::{Connection, ConnectionOptions, StatusCode, bind_listener};
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{
-    Address, Change, Digest, GroupSubmission, LogId, MailboxQuery, Parameters, Proposal, Record,
-    RecordGroup, Rejection, Request, Response,
-    constants::MAX_GROUP_RECORD_COUNT,
+    Address, Change, Digest, LogId, MailboxQuery, Parameters, Proposal, Rejection, Request,
+    Response,
+    constants::REGISTRATION_REQUEST_SIZE,
     oblivious::{REQUEST_PATH, VerifiedGatewayKey},
-    testing::TestNetwork,
 };
 use tokio::net::TcpStream;
 
@@ -69,7 +68,7 @@ async fn flood_of_changes_is_shed_and_delays_no_other_request() {
             (0..100).map(|_| post(create_change(address_count))).collect();
         assert_eq!(changes.next().await, Some(Response::Rejected(Rejection::Overloaded)));
         assert_eq!(post(Request::Head(MailboxQuery(Vec::new()))).await, HANDLER_RESPONSE);
-        assert_eq!(post(create_group()).await, HANDLER_RESPONSE);
+        assert_eq!(post(create_large_request()).await, HANDLER_RESPONSE);
         drop(release);
         assert!(changes.collect::<Vec<_>>().await.contains(&HANDLER_RESPONSE));
     }
@@ -104,7 +103,8 @@ async fn panic_in_a_request_of_either_lane_fails_only_that_request() {
     let stream = TcpStream::connect(address).await.unwrap();
     let connection = Connection::establish(stream, &public_key, OPTIONS).await.unwrap();
     let gateway_key = VerifiedGatewayKey::decode(connection.get_greeting(), &public_key).unwrap();
-    let requests = [create_group(), create_change(0), Request::Head(MailboxQuery(Vec::new()))];
+    let requests =
+        [create_large_request(), create_change(0), Request::Head(MailboxQuery(Vec::new()))];
     for (request, is_answered) in requests.into_iter().zip([false, false, true]) {
         let (sealed, opener) = gateway_key.seal_request(&request).unwrap();
         let response = connection.post(REQUEST_PATH, sealed.into()).await.ok();
@@ -113,11 +113,10 @@ async fn panic_in_a_request_of_either_lane_fails_only_that_request() {
     }
 }
 
-fn create_group() -> Request {
-    let (network, key) = (TestNetwork::new(4, 0, 1).network, SigningKey::from_bytes(&[2; 32]));
-    let records = vec![(LogId { period: 0, mailbox: 0 }, Record([0; _])); MAX_GROUP_RECORD_COUNT];
-    let group = RecordGroup::sign(&network, 0, records, &key);
-    Request::SubmitGroup(GroupSubmission::new(&network, group, &key.get_public_key(), &key).into())
+/// Returns a request that has the size of a costly one, and is cheap.
+fn create_large_request() -> Request {
+    let query = MailboxQuery(vec![LogId { period: 0, mailbox: 0 }; REGISTRATION_REQUEST_SIZE]);
+    Request::Fresh(qcf_protocol::Nonce([0; 32]), query)
 }
 
 fn create_change(address_count: usize) -> Request {

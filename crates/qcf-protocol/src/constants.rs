@@ -49,8 +49,7 @@ pub const MAX_MIX_COUNT: usize = 16;
 pub const MAX_RELAY_COUNT: usize = 64;
 /// The records under one pass. Their receipts fit one response.
 pub const MAX_GROUP_RECORD_COUNT: usize = 128;
-/// The servers' quotas of a block add up to this many groups, and as many records with work: 34,000
-/// records a second at the default block interval, and 24 ms of verification.
+/// The servers' base quotas of a block add up to this. Each kind of payload gets a multiple of it.
 pub const BLOCK_QUOTA_SUM: usize = 40;
 
 /// A page never crosses a multiple of this many records: 84 kB.

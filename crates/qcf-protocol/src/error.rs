@@ -128,6 +128,8 @@ pub enum VerifyError {
     ReplayedRecord,
     #[error("the chain holds every record of the group of slot {slot}")]
     ReplayedGroup { slot: u64 },
+    #[error("the servers mix, so no pass of a separate mix counts")]
+    ObsoletePass,
     #[error("slot {slot} ends at {end_ms} ms, and the agreed time is {time_ms} ms")]
     SlotNotEnded { slot: u64, end_ms: u64, time_ms: u64 },
     #[error("slot {slot} expired at {expiry_ms} ms, and the agreed time is {time_ms} ms")]

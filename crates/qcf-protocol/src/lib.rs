@@ -54,7 +54,7 @@ pub use network::{
     Transition,
 };
 pub use parameters::{Layout, MailboxSelector, Parameters};
-pub use pass::{GroupReceipts, GroupSubmission, InclusionProof, RecordGroup};
+pub use pass::{GroupReceipts, InclusionProof, RecordGroup};
 pub use qcf_crypto::Digest;
 pub use read::{ReadChunk, ReadRequest};
 pub use receipt::{Inclusion, Receipt, ReceiptFile, ReceiptProof, SavedProof};

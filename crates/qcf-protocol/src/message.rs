@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Change, Checkpoint, CompactTransition, Digest, FormatError, GroupReceipts, GroupSubmission,
-    HeadProof, MailboxQuery, Nonce, NonceProof, ReadRequest, ReceiptProof, Submission,
+    Change, Checkpoint, CompactTransition, Digest, FormatError, HeadProof, MailboxQuery, Nonce,
+    NonceProof, ReadRequest, ReceiptProof, Submission,
     beacon::BeaconProof,
     change::readiness::ReadinessMap,
     codec::{check_size, to_malformed},
@@ -35,17 +35,8 @@ pub enum Request {
     SubmitChange(Box<Change>),
     /// Asks for the statements of the roster that the proposal with this digest would hand over to.
     Readiness(Digest),
-    /// From an exit. Answered with [`Response::GroupReceipts`] once a checkpoint holds every record
-    /// of the group. Repeating it is safe.
-    SubmitGroup(Box<GroupSubmission>),
     /// Answered with [`Response::ProbeShare`] by a server that is in this epoch.
     ProbeShare(u64),
-    /// From an exit. Answered with [`Response::PassCount`] by a server whose latest checkpoint is at
-    /// `min_time_ms` or later, and not beyond the release deadline of `slot`.
-    PassCount {
-        slot: u64,
-        min_time_ms: u64,
-    },
     Mixing(Box<MixingRequest>),
 }
 
@@ -60,11 +51,8 @@ pub enum Response {
     Rejected(Rejection),
     /// Not verified, and empty unless the server consents to that handover.
     Readiness(ReadinessMap),
-    GroupReceipts(Box<GroupReceipts>),
     /// The key share of [`Network::encode_probe_identity`](crate::Network::encode_probe_identity).
     ProbeShare(Vec<u8>),
-    /// The number of records in the committed groups of a slot. It is the server's own claim.
-    PassCount(u64),
     Mixing(Box<MixingResponse>),
 }
 

@@ -1,4 +1,5 @@
-//! The groups in which an exit releases the records of a slot, and their receipts.
+//! The groups in which an exit mix of release 0.2 or 0.3 released the records of a slot. No request carries
+//! one any more, and none is valid once the servers mix. Stored blocks hold them.
 //!
 //! A block takes a group whole, so one signature and one entry of a proposal cover all its records.
 
@@ -12,14 +13,12 @@ use crate::{
     VerifyError,
     codec::read_list,
     constants::{BLOCK_QUOTA_SUM, MAX_GROUP_RECORD_COUNT},
-    error::{Field, require_equal, require_range},
+    error::{Field, require, require_equal, require_range},
     record::compute_record_id,
 };
 
 /// An exit signs (network id, group id) under this label.
 const PASS_LABEL: &str = "qcf-v2-pass";
-/// An exit signs (network id, server's identity key, pass) under this label.
-const SUBMISSION_LABEL: &str = "qcf-v2-group-submission";
 /// A group is committed about three blocks after it arrives, and its receipts travel for a fourth.
 const WINDOW_BLOCK_COUNT: usize = 4;
 
@@ -31,13 +30,6 @@ pub struct RecordGroup {
     #[borsh(deserialize_with = "read_records")]
     pub records: Vec<(LogId, Record)>,
     pub pass: ed25519::Signature,
-}
-
-/// A group that its exit hands to one server. Nobody else can put it in another server's queue.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct GroupSubmission {
-    pub group: RecordGroup,
-    signature: ed25519::Signature,
 }
 
 /// The receipts of a group, in its order, not yet verified.
@@ -89,6 +81,7 @@ impl RecordGroup {
 
     /// Checks the number of records and that each belongs to the slot, which it returns.
     pub fn check_records(&self, network: &Network) -> Result<Slot, VerifyError> {
+        require(!network.get_config().parameters.has_server_mixing, VerifyError::ObsoletePass)?;
         require_range(Field::GroupRecordCount, self.records.len(), 1..=MAX_GROUP_RECORD_COUNT)?;
         let slot = network.get_slot(self.slot)?;
         self.records.iter().try_for_each(|(log, record)| slot.check_record(*log, record))?;
@@ -99,29 +92,6 @@ impl RecordGroup {
     pub fn verify_pass(&self, network: &Network, id: &Digest) -> Result<(), VerifyError> {
         let exit = network.get_slot(self.slot)?.exit;
         Ok(exit.verify(PASS_LABEL, &(network.get_id(), id), &self.pass)?)
-    }
-}
-
-impl GroupSubmission {
-    pub fn new(
-        network: &Network,
-        group: RecordGroup,
-        server: &ed25519::PublicKey,
-        exit_key: &ed25519::SigningKey,
-    ) -> Self {
-        let signature = exit_key.sign(SUBMISSION_LABEL, &(network.get_id(), server, group.pass));
-        Self { group, signature }
-    }
-
-    /// Verifies that the slot's exit addressed the pass to `server`. It does not verify the pass.
-    pub fn verify_recipient(
-        &self,
-        network: &Network,
-        server: &ed25519::PublicKey,
-    ) -> Result<(), VerifyError> {
-        let signed = (network.get_id(), server, self.group.pass);
-        let exit = network.get_slot(self.group.slot)?.exit;
-        Ok(exit.verify(SUBMISSION_LABEL, &signed, &self.signature)?)
     }
 }
 

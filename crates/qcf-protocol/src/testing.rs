@@ -14,9 +14,9 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
     Address, AttestationProof, Certificate, Change, Checkpoint, Config, Descriptor,
-    EpochTransition, Genesis, GroupReceipts, Head, HeadProof, Header, Heads, InclusionProof, LogId,
-    MailboxQuery, Member, MixDescriptor, Network, Nonce, NonceProof, Page, Parameters, Proposal,
-    Record, RecordGroup, Roster, Schedule, SlotSettings, VerifyError, VoteSubject,
+    EpochTransition, Genesis, Head, HeadProof, Header, Heads, LogId, MailboxQuery, Member,
+    MixDescriptor, Network, Nonce, NonceProof, Page, Parameters, Proposal, Record, Roster,
+    Schedule, SlotSettings, VerifyError, VoteSubject,
     archive::is_archive,
     attestation::{Attestation, AttestationPart, Statement},
     beacon::{Beacon, BeaconProof},
@@ -300,30 +300,6 @@ impl TestNetwork {
         let header = self.prove_mailbox(0).checkpoint.header;
         let checkpoint = self.certify(Header { config_digest: config.compute_digest(), ..header });
         self.network.add_transition(EpochTransition { checkpoint, config })
-    }
-
-    /// Appends the records of `group` that `logs` lack, without any check, and returns what a
-    /// server answers at `time_ms`.
-    pub fn save_group(&mut self, group: &RecordGroup) -> GroupReceipts {
-        let append_record = |(log, record): &(LogId, Record)| {
-            let records = self.logs.entry(*log).or_default();
-            let index = records.iter().position(|saved| saved == record).unwrap_or_else(|| {
-                records.push(*record);
-                records.len() - 1
-            });
-            (*log, index as u64)
-        };
-        let positions: Vec<_> = group.records.iter().map(append_record).collect();
-        let first_period = *self.network.get_schedule().get_retained_periods(self.time_ms).start();
-        let mut heads = BTreeMap::new();
-        let prove_record = |(log, position): (LogId, u64)| {
-            let heads = heads.entry(log.mailbox).or_insert_with(|| self.prove_mailbox(log.mailbox));
-            let head = heads.proofs[(log.period - first_period) as usize].clone();
-            let path = self.create_page(log, head.head.length, position..position + 1).proof;
-            InclusionProof { head, position, path }
-        };
-        let proofs = positions.into_iter().map(prove_record).collect();
-        GroupReceipts { checkpoint: self.prove_mailbox(0).checkpoint, proofs }
     }
 
     pub fn prove_mailbox(&self, mailbox: u32) -> Heads {

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use futures::{FutureExt, future::BoxFuture};
 use qcf_crypto::ibe::G1Bytes;
 use qcf_protocol::{
-    Digest, GroupReceipts, GroupSubmission, LogId, Record, RecordGroup, Rejection, Slot,
+    Digest, GroupReceipts, LogId, Record, RecordGroup, Rejection, Slot,
     constants::MAX_GROUP_RECORD_COUNT, pass::get_group_window, testing::find_mix_key,
 };
 use rand::{RngExt, seq::IndexedRandom};
@@ -72,12 +72,9 @@ impl Cluster {
             && let Some(server) = self.choose_exit_server()
         {
             let group = self.exit.queue.pop_front().unwrap();
-            let exit_key = find_mix_key(&self.network.get_slot(group.slot).unwrap().exit);
-            let recipient = self.keys.servers[server].identity_key.get_public_key();
-            let submission =
-                GroupSubmission::new(&self.network, group.clone(), &recipient, &exit_key);
+            let submitted = group.clone();
             let replica = self.get_replica(server).unwrap().clone();
-            let response = async move { replica.submit_group(submission).await }.boxed();
+            let response = async move { replica.submit_group(submitted).await }.boxed();
             let (start_ms, is_hedged) = (self.get_time_ms(), false);
             self.exit.requests.push(GroupRequest { group, server, start_ms, is_hedged, response });
         }

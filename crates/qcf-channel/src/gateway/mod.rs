@@ -1,5 +1,5 @@
 //! The Oblivious HTTP gateway: opens sealed requests, passes them to the handler, and seals the
-//! responses. Every server and every mix runs one.
+//! responses. Every server runs one.
 
 mod backlog;
 mod keys;

@@ -3,10 +3,10 @@ use std::collections::BTreeSet;
 use proptest::prelude::*;
 use qcf_crypto::ibe::G1Bytes;
 use qcf_protocol::{
-    ChangeError, GroupSubmission, Layout, LogId, Network, Parameters, Record, RecordGroup, Request,
-    Response, Schedule, Slot, SlotError, SlotHistory, SlotSettings, VerifyError, assert_refused,
+    ChangeError, Layout, LogId, Network, Parameters, Record, RecordGroup, Schedule, Slot,
+    SlotError, SlotHistory, SlotSettings, VerifyError, assert_refused,
     codec::{decode, encode},
-    constants::{MAX_GROUP_RECORD_COUNT, MIX_DRAIN_MS, SLOT_LIFETIME_MS},
+    constants::{MIX_DRAIN_MS, SLOT_LIFETIME_MS},
     error::Field,
     testing::{START_MS, TestNetwork, create_mix_key, create_mixes},
 };
@@ -217,43 +217,6 @@ fn a_pass_counts_only_from_the_exit_for_its_network_slot_and_records() {
     assert!(!is_valid(sign_group(1), &other));
     assert!(!is_valid(RecordGroup { slot: 2, ..sign_group(1) }, &network));
     assert!(!is_valid(RecordGroup { records: records[1..].to_vec(), ..sign_group(1) }, &network));
-
-    let members = &network.get_config().roster.members;
-    let [server, other_server] = [0, 1].map(|index| members[index].descriptor.identity_key);
-    let address_group =
-        |index| GroupSubmission::new(&network, sign_group(1), &server, &create_mix_key(index));
-    assert_eq!(address_group(1).verify_recipient(&network, &server), Ok(()));
-    assert!(address_group(1).verify_recipient(&network, &other_server).is_err());
-    assert!(address_group(0).verify_recipient(&network, &server).is_err());
-}
-
-#[test]
-fn the_largest_group_and_its_receipts_fit_their_messages_and_each_receipt_is_verified() {
-    let mut test = TestNetwork::with_mixes(4, 2, 1, 1);
-    let (network, key) = (test.network.clone(), create_mix_key(0));
-    let records = create_records(&network.get_slot(0).unwrap(), MAX_GROUP_RECORD_COUNT);
-    let group = RecordGroup::sign(&network, 0, records, &key);
-    let submission = GroupSubmission::new(&network, group.clone(), &key.get_public_key(), &key);
-    let request = Request::SubmitGroup(Box::new(submission));
-    assert_eq!(Request::decode(&request.encode()), Ok(request));
-
-    let receipts = test.save_group(&group);
-    let checkpoint = receipts.checkpoint.clone().verify(&network).unwrap();
-    let verified = receipts.clone().verify_under(&network, checkpoint.clone(), &group).unwrap();
-    let proofs = verified.iter().map(|receipt| receipt.get_proof());
-    assert_eq!(Vec::from_iter(proofs.map(|proof| (proof.log, proof.record))), group.records);
-    let [mut swapped, mut short, mut largest] = [(); 3].map(|()| receipts.clone());
-    swapped.proofs.swap(122, 127);
-    short.proofs.pop();
-    for forged in [swapped, short] {
-        assert!(forged.verify_under(&network, checkpoint.clone(), &group).is_err());
-    }
-    // The largest table of mailboxes, and logs of 2^40 records.
-    for proof in &mut largest.proofs {
-        (proof.head.path, proof.path) = (vec![*network.get_id(); 16], vec![*network.get_id(); 40]);
-    }
-    let response = Response::GroupReceipts(Box::new(largest));
-    assert_eq!(Response::decode(&response.encode()), Ok(response));
 }
 
 proptest! {

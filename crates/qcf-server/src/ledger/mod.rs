@@ -138,12 +138,6 @@ impl Ledger {
         self.control.beacons.find_beacon(network.get_schedule(), terms)
     }
 
-    /// Returns `None` after the release deadline of `slot`, when its count is dropped.
-    pub fn find_pass_count(&self, network: &Network, slot: &Slot) -> Option<u64> {
-        (self.time_ms <= slot.get_release_deadline_ms(network.get_schedule()))
-            .then(|| self.control.get_pass_count(slot.number))
-    }
-
     /// Returns whether the pass limit of `slot` leaves room for `record_count` more records.
     pub fn has_pass_capacity(&self, slot: &Slot, record_count: usize) -> bool {
         self.control.get_pass_count(slot.number) + record_count as u64 <= slot.pass_limit

@@ -48,6 +48,18 @@ fn a_group_counts_from_the_end_of_its_slot_to_its_expiry() {
 }
 
 #[test]
+fn no_group_counts_once_the_servers_mix() {
+    let mut chain = TestChain::new();
+    let groups = [chain.create_group(0, 1)];
+    let parameters = chain.test.network.get_config().parameters.clone();
+    let settings = parameters.get_slot_settings();
+    chain.test.change_parameters(parameters.with_server_mixing(settings)).unwrap();
+    Arc::make_mut(&mut chain.ledger).config_digest =
+        chain.test.network.get_config().compute_digest();
+    assert_refused!(chain.append_groups(END_MS, &groups), Invalid::ObsoletePass);
+}
+
+#[test]
 fn a_rebuilt_index_holds_the_records_with_a_last_expiry_until_their_period_closes() {
     let (mut chain, directory) = (TestChain::new(), tempfile::tempdir().unwrap());
     let (store, _) = qcf_store::Store::open(directory.path()).unwrap();

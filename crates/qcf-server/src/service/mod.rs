@@ -60,18 +60,8 @@ impl Service {
             Request::Submit(submission) => Response::Receipt(Box::new(
                 self.wait_for_commit(self.replica.submit_record(*submission)).await?,
             )),
-            Request::SubmitGroup(submission) => Response::GroupReceipts(Box::new(
-                self.wait_for_commit(self.replica.submit_group(*submission)).await?,
-            )),
             Request::Mixing(request) => {
                 Response::Mixing(Box::new(self.answer_sender(*request).await?))
-            }
-            Request::PassCount { slot, min_time_ms } => {
-                let slot =
-                    tip.network.get_slot(slot).ok().filter(|_| tip.ledger.time_ms >= min_time_ms);
-                let count =
-                    tip.ledger.find_pass_count(&tip.network, &slot.ok_or(Rejection::Unavailable)?);
-                Response::PassCount(count.ok_or(Rejection::Expired)?)
             }
             Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,

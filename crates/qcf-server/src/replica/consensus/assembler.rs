@@ -180,10 +180,9 @@ mod tests {
     use qcf_protocol::RecordGroup;
 
     use qcf_crypto::{ed25519::Signature, meter::Meter};
-    use qcf_protocol::{constants::MAX_SERVER_COUNT, pass::get_block_quota};
 
     use super::*;
-    use crate::replica::{peers::messages::MAX_COMPACT_SUBMISSION_COUNT, testing::Fixture};
+    use crate::replica::testing::Fixture;
 
     /// Returns a block of one submission and `group_count` groups, and an assembler that has received
     /// its proposal while the mempool held only the first `held_count` groups. The mempool is gone
@@ -227,13 +226,6 @@ mod tests {
         let group =
             RecordGroup { pass: Signature([0; 64]), ..RecordGroup::clone(&block.body.groups[0]) };
         assert_eq!(offer_group(&mut assembler, &Arc::new(group)), [block]);
-    }
-
-    #[test]
-    fn a_compact_block_holds_the_quotas_of_any_roster() {
-        for server_count in 1..=MAX_SERVER_COUNT {
-            assert!(server_count * get_block_quota(server_count) <= MAX_COMPACT_SUBMISSION_COUNT);
-        }
     }
 
     #[test]

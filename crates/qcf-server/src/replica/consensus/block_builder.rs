@@ -14,9 +14,9 @@ use super::{
 };
 use crate::replica::{
     membership::epoch::Epoch,
-    peers::costs,
+    peers::{costs, messages::MAX_COMPACT_SUBMISSION_COUNT},
     pending::{
-        mempool::{Mempool, TransactionKind},
+        mempool::{Mempool, TransactionKind, WORK_QUOTA_FACTOR},
         pending_pool::PendingPool,
     },
     time::{Time, to_ms},
@@ -137,7 +137,7 @@ impl BlockBuilder {
         let committed_view = if committed.epoch == epoch.number { committed.view } else { 0 };
         let share = BlockShare::new(epoch.get_server_count(), view.saturating_sub(committed_view));
         let is_included = |key: &_, expiry_s| chain.is_included(parent, key, expiry_s);
-        body.submissions = share.select_payloads(&pending.mempool, |candidate| {
+        body.submissions = share.scale_for_work().select_payloads(&pending.mempool, |candidate| {
             let Payload::Record(submission) = &candidate.payload else { return None };
             let (key, leaf) = (candidate.get_key(), candidate.hashes[0].leaf);
             let is_added = !is_included(&key, submission.record.get_expiry_s())
@@ -185,6 +185,11 @@ impl BlockShare {
             view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
         let size = (origin_quota * server_count).unbounded_shr(late_view_count).max(MIN_SHARE_SIZE);
         Self { origin_quota, size }
+    }
+
+    fn scale_for_work(self) -> Self {
+        let size = (self.size * WORK_QUOTA_FACTOR).min(MAX_COMPACT_SUBMISSION_COUNT);
+        Self { origin_quota: self.origin_quota * WORK_QUOTA_FACTOR, size }
     }
 
     fn scale_for(self, kind: TransactionKind) -> Self {
@@ -319,12 +324,21 @@ mod tests {
                 0
             ));
         }
-        for (view, expected) in [(2, [40, 15, 5]), (4, [10, 7, 3]), (20, [4, 3, 1])] {
+        for (view, expected) in [(2, [128, 15, 5]), (4, [40, 7, 3]), (20, [16, 3, 1])] {
             scenario.request.slot.view = view;
             let body = &scenario.build_block().body;
             let count_groups = |slot| body.groups.iter().filter(|group| group.slot == slot).count();
             assert_eq!([body.submissions.len(), count_groups(0), count_groups(1)], expected);
         }
+    }
+
+    #[test]
+    fn a_flood_of_one_origin_takes_only_its_quota_of_records_with_work() {
+        let mut scenario = Scenario::with_empty_parent();
+        for _ in 0..200 {
+            assert!(scenario.pending.mempool.insert(scenario.fixture.create_candidate(), None, 0));
+        }
+        assert_eq!(scenario.build_block().body.submissions.len(), 4 * get_block_quota(4));
     }
 
     #[test]
@@ -340,7 +354,7 @@ mod tests {
         }
         let block = scenario.build_block();
         let ids: HashSet<_> = block.body.submissions.iter().map(Submission::compute_id).collect();
-        assert_eq!([block.body.submissions.len(), ids.len()], [4 * get_block_quota(4); 2]);
+        assert_eq!([block.body.submissions.len(), ids.len()], [MAX_COMPACT_SUBMISSION_COUNT; 2]);
     }
 
     #[test]

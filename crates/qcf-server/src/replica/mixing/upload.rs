@@ -80,3 +80,13 @@ async fn answer_query<E: Runtime>(
     environment.context.sleep_until(start_time + duration).await;
     Ok(())
 }
+
+#[cfg(test)]
+impl<E: Runtime> Environment<E> {
+    /// Runs [`serve_parts`] without the rest of the mixer.
+    pub async fn serve_only_parts(self, queries: mpsc::Receiver<PartQuery>) -> anyhow::Result<()> {
+        let cache = super::audit_cache::AuditCache::open(self.replica.blobs.get_data_directory())?;
+        self.audit_cache.get_or_init(|| Arc::new(cache));
+        serve_parts(Arc::new(self), queries).await
+    }
+}

@@ -245,7 +245,7 @@ impl<E: Runtime> Replica<E> {
             message.transactions,
         ));
         let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
-        let (mut unverified, mut transactions) = (Vec::new(), Vec::new());
+        let mut unverified = Vec::new();
         for mut candidate in candidates {
             if !self.pending.precheck_peer_payload(peer, &candidate, view)
                 || !view.attach_state(&mut candidate)
@@ -253,11 +253,8 @@ impl<E: Runtime> Replica<E> {
                 continue;
             }
             // Work takes ten times as long as a pass, so workers verify it.
-            if matches!(&candidate.payload, Payload::Record(submission) if submission.work.is_some())
-            {
+            if !matches!(candidate.payload, Payload::Group(_)) {
                 unverified.push(candidate);
-            } else if let Payload::Transaction(transaction) = &candidate.payload {
-                transactions.push((transaction.get_size(), candidate));
             } else if candidate.verify_proof(&self.epoch.network) {
                 self.pending.accept_peer_payload(peer, candidate, view);
             } else {
@@ -267,12 +264,7 @@ impl<E: Runtime> Replica<E> {
         }
         while !unverified.is_empty() {
             let records = unverified.drain(..unverified.len().min(PROOF_CHECK_SIZE));
-            self.admission.queue_records(peer, records.collect());
-        }
-        while !transactions.is_empty() {
-            let (sizes, candidates): (Vec<usize>, _) =
-                transactions.drain(..transactions.len().min(PROOF_CHECK_SIZE)).unzip();
-            self.admission.queue_transactions(peer, candidates, sizes.iter().sum());
+            self.admission.queue_candidates(peer, records.collect());
         }
         Ok(())
     }

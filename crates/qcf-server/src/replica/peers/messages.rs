@@ -39,7 +39,7 @@ pub const MAX_PENDING_RECORD_COUNT: usize = 256;
 pub const MAX_PENDING_GROUP_COUNT: usize = 8;
 /// Holds a slice, which is the largest transaction.
 pub const MAX_PENDING_TRANSACTIONS_SIZE: usize = 400 << 10;
-/// The sum of all origins' quotas in any roster.
+/// The most records with work that an honest leader proposes. Every origin of any roster can have one.
 pub const MAX_COMPACT_SUBMISSION_COUNT: usize = MAX_SERVER_COUNT;
 /// A header with the roots of three periods and two archives has 357 bytes. Six extended periods
 /// add 8 archives at most, which makes 882.

@@ -22,6 +22,9 @@ use crate::replica::{
     peers::costs,
 };
 
+/// How many records with work a block takes of one origin, in base quotas. With 27 origins of 40, that is
+/// 700 a second at the default block interval, and a registration has two.
+pub const WORK_QUOTA_FACTOR: usize = 4;
 /// This server's queue of records with work holds its quota of this many blocks, which is most of
 /// the time that a request waits for its receipt.
 const WORK_QUEUE_BLOCK_COUNT: usize = 24;
@@ -96,7 +99,7 @@ impl TransactionKind {
         }
     }
 
-    /// Returns how many a block takes of one origin for each record with work. With 27 origins of 40,
+    /// Returns how many a block takes of one origin, in base quotas. With 27 origins of 40,
     /// that is 2,900 submissions of envelopes a second at the default block interval.
     pub fn get_quota_factor(self) -> usize {
         match self {
@@ -161,7 +164,9 @@ impl Mempool {
 
     pub fn has_capacity(&self, origin: Option<PeerKey>, kind: QueueKind) -> bool {
         let own_capacity = match kind {
-            QueueKind::Work => WORK_QUEUE_BLOCK_COUNT * get_block_quota(self.server_count),
+            QueueKind::Work => {
+                WORK_QUEUE_BLOCK_COUNT * WORK_QUOTA_FACTOR * get_block_quota(self.server_count)
+            }
             QueueKind::Pass { .. } => get_group_window(self.server_count),
             QueueKind::Transaction(TransactionKind::Slice) => SLICE_QUEUE_CAPACITY,
             QueueKind::Transaction(kind) => {

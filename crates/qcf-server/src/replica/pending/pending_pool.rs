@@ -380,12 +380,12 @@ mod tests {
             .for_each(|_| assert_eq!(submit_group(0), Err(TryRecvError::Empty)));
         assert_eq!(submit_group(0), Ok(Err(Rejection::Overloaded)));
         assert_eq!(submit_group(1), Err(TryRecvError::Empty));
-        let submissions = fixture.create_submissions(100).into_iter();
+        let submissions = fixture.create_submissions(200).into_iter();
         let outcomes = submissions
             .map(|submission| submit_payload(&mut pool, &fixture, submission).try_recv());
         assert_eq!(
             outcomes.filter(|outcome| *outcome != Ok(Err(Rejection::Overloaded))).count(),
-            24
+            96
         );
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use qcf_protocol::{
-    GroupReceipts, GroupSubmission, InclusionProof, LogId, PageRequest, ReceiptProof, Rejection,
-    Submission, VerifyError,
+    GroupReceipts, InclusionProof, LogId, PageRequest, ReceiptProof, RecordGroup, Rejection,
+    Submission,
 };
 use tokio::sync::oneshot;
 
@@ -23,21 +23,10 @@ impl ReplicaHandle {
         Ok(proofs.remove(0).into_receipt_proof(checkpoint, log, record))
     }
 
-    /// Returns the receipts of a group once each of its records is committed, now or earlier.
-    pub async fn submit_group(
-        &self,
-        submission: GroupSubmission,
-    ) -> Result<GroupReceipts, Rejection> {
-        let tip = self.get_serving_tip()?;
-        let (index, _) = tip.membership.as_ref().ok_or(Rejection::Unavailable)?;
-        let member = &tip.network.get_config().roster.members[usize::from(*index)];
-        match submission.verify_recipient(&tip.network, &member.descriptor.identity_key) {
-            Ok(()) => drop(tip),
-            // The exit may know an epoch that this server has not reached.
-            Err(VerifyError::Slot(_)) => return Err(Rejection::Unavailable),
-            Err(_) => return Err(Rejection::Invalid),
-        }
-        self.submit_payload(Arc::new(submission.group).into()).await
+    /// Returns the receipts of `group` once each of its records is committed, now or earlier. No request leads
+    /// here: groups are the simulation's bulk load. See `journal/upgrade-to-server-mixing.md`.
+    pub async fn submit_group(&self, group: RecordGroup) -> Result<GroupReceipts, Rejection> {
+        self.submit_payload(Arc::new(group).into()).await
     }
 
     async fn submit_payload(&self, payload: Payload) -> Result<GroupReceipts, Rejection> {

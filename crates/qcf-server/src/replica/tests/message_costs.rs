@@ -10,7 +10,7 @@ use std::{
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use qcf_consensus::{Channel, EngineEvent};
-use qcf_crypto::ed25519::Signature;
+use qcf_crypto::{ed25519::Signature, meter::Meter};
 use qcf_protocol::{
     Address, Block, Body, Change, Checkpoint, CompactTransition, Config, Digest, Header, Layout,
     LogId, Nonce, Page, PageRequest, Parameters, RecordGroup, ServerIndex, Submission,
@@ -26,14 +26,14 @@ use qcf_protocol::{
     },
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Cost, Harness};
 use crate::{
     ledger::Executed,
     replica::{
-        Lane, MessageKind, consensus::assembler::create_compact_block, peers::messages::*,
-        testing::Fixture,
+        Lane, MessageKind, consensus::assembler::create_compact_block, mixing::MixerInput,
+        peers::messages::*, testing::Fixture,
     },
 };
 
@@ -221,6 +221,9 @@ impl Scenario<'_> {
                 let message = RecoveryMessage::Readiness(Digest([0; 32]), readiness);
                 (Channel::Recovery, encode_message(&message))
             }
+            MessageKind::Query(QueryKind::Blob) => {
+                return Some(self.measure_part_query(peer).await);
+            }
             MessageKind::Query(kind) => (
                 Channel::Recovery,
                 encode_message(&RecoveryMessage::Query(0, self.create_query(kind))),
@@ -236,6 +239,28 @@ impl Scenario<'_> {
             }
         };
         Some(self.measure_message(kind, peer, channel, bytes).await)
+    }
+
+    /// Includes the mixer's answer with a whole part.
+    async fn measure_part_query(&mut self, peer: ServerIndex) -> Cost {
+        let (digest, part) = (self.committed.ledger.digest, vec![1; BLOB_PART_SIZE]);
+        let _blob = self.harness.replica.handle.blobs.offer_blob(digest, part.clone().into());
+        let (inputs, mut receiver) = mpsc::channel(1);
+        let mixer_inputs = std::mem::replace(&mut self.harness.replica.mixer_inputs, inputs);
+        let bytes = encode_message(&RecoveryMessage::Query(0, self.create_query(QueryKind::Blob)));
+        let kind = MessageKind::Query(QueryKind::Blob);
+        let cost = self.measure_message(kind, peer, Channel::Recovery, bytes).await;
+        self.harness.replica.mixer_inputs = mixer_inputs;
+        let Ok(MixerInput::Part(query)) = receiver.try_recv() else {
+            panic!("the mixer got no query")
+        };
+        self.harness.sender.messages.lock().clear();
+        let (queries, meter) = (self.harness.start_part_server(), Meter::start());
+        queries.try_send(query).ok().unwrap();
+        let responses = self.harness.wait_for_parts(1).await;
+        let on_workers = cost.on_workers + meter.get_cost();
+        assert!(responses[0].2 == Some(Some(part)), "the response lacks the part");
+        Cost { on_workers, ..cost }
     }
 
     /// Also prints the real time, which shows whether the prices of the meter still hold.

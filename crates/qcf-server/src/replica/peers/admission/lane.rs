@@ -25,11 +25,11 @@ pub enum Lane {
     Gossip,
     /// Proposals and responses that may be large or hold addresses.
     BlockDecoding,
-    /// The work of gossiped records, and gossiped changes.
+    /// Gossiped changes.
     GossipChecks,
     /// Checkpoints and transitions.
     RecoveryChecks,
-    /// The proofs of gossiped transactions.
+    /// The work of gossiped records, and the proofs of gossiped transactions.
     TransactionChecks,
     /// Queries for pages, summaries and blobs. The mixer paces the answers for blobs.
     Reads,
@@ -88,7 +88,7 @@ impl Lane {
     ];
 
     /// A third of the rates' sum is what faulty peers can take: 0.3 of a core, and 0.5 more if
-    /// they pay the work of that many envelopes.
+    /// they pay the work of that many records or envelopes.
     pub const fn get_limits(self) -> LaneLimits {
         let (worker_count, cpu_ms_per_s, burst_ms, max_item_count, max_size) = match self {
             Self::Blocks => (0, 1000, None, 64, 12 * MIB),

@@ -25,7 +25,7 @@ pub use self::{
 };
 use super::{PendingQuery, messages::QueryKind};
 use crate::replica::{
-    consensus::candidate::Candidate,
+    consensus::candidate::{Candidate, Payload},
     membership::epoch::Epoch,
     time::{RoundTrips, Time, to_ms},
 };
@@ -233,15 +233,14 @@ impl Admission {
         }
     }
 
-    /// Queues `records` of `peer` for the verification of their work.
-    pub fn queue_records(&mut self, peer: PeerKey, records: Vec<Candidate>) {
-        let size = records.len() * (size_of::<Candidate>() + size_of::<Submission>());
-        self.get_lane(Lane::GossipChecks).push_item(peer, Item::Records(records), size);
-    }
-
-    /// Queues the `transactions` of `peer`, of `size` bytes, for the verification of their proofs.
-    pub fn queue_transactions(&mut self, peer: PeerKey, transactions: Vec<Candidate>, size: usize) {
-        self.get_lane(Lane::TransactionChecks).push_item(peer, Item::Records(transactions), size);
+    /// Queues the records and transactions of `peer` for the verification of their proofs.
+    pub fn queue_candidates(&mut self, peer: PeerKey, candidates: Vec<Candidate>) {
+        let get_size = |candidate: &Candidate| match &candidate.payload {
+            Payload::Transaction(transaction) => transaction.get_size(),
+            _ => size_of::<Candidate>() + size_of::<Submission>(),
+        };
+        let size = candidates.iter().map(get_size).sum();
+        self.get_lane(Lane::TransactionChecks).push_item(peer, Item::Records(candidates), size);
     }
 
     /// Returns the gossiped transactions that wait for the verification of their proofs.
