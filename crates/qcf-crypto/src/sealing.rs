@@ -12,8 +12,6 @@ type Kdf = hpke::kdf::HkdfSha256;
 type Aead = hpke::aead::ChaCha20Poly1305;
 
 const ENCAPSULATED_KEY_SIZE: usize = 32;
-/// The bytes that sealing adds to a plaintext.
-pub const OVERHEAD_SIZE: usize = ENCAPSULATED_KEY_SIZE + crate::aead::TAG_SIZE;
 const EXPORTER_CONTEXT: &[u8] = b"qcf-v1-export";
 
 define_byte_array!(

@@ -1,4 +1,4 @@
-//! Which panics end a server, a relay or a mix.
+//! Which panics end a server or a relay.
 
 use std::{
     cell::Cell,

@@ -1,5 +1,5 @@
 //! The protocol client without storage or decryption keys. Apps use it through `qcf-client`;
-//! servers, mixes and load generators use it directly.
+//! servers and load generators use it directly.
 
 pub mod core;
 pub mod transport;

@@ -102,11 +102,7 @@ pub enum VerifyError {
     )]
     ReceiptForAnotherCheckpoint { actual_view: u64, expected_view: u64 },
 
-    // Messages of mixes.
-    #[error("the envelope is not sealed to the key of slot {slot}")]
-    UndecryptableEnvelope { slot: u64 },
-    #[error("the answer is not sealed to this envelope's key")]
-    UndecryptableAnswer,
+    // Envelopes.
     #[error("the envelope's work does not solve its challenge at difficulty {difficulty}")]
     InvalidWork { difficulty: u32 },
 

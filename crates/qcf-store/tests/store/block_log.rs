@@ -274,3 +274,17 @@ fn opens_on_a_full_copy_on_write_disk_and_confirms_nothing_until_its_tail_is_syn
     disk.write_image(&image, PowerLoss::DropAll);
     assert_eq!(BlockLog::open(&image).unwrap().1, [b"unsynced"]);
 }
+
+/// The write fails once, and so does the first read of the block that it changes.
+#[test]
+fn transient_write_and_read_errors_erase_no_earlier_byte() {
+    let directory = tempdir().unwrap();
+    let (disk, path) = (FaultyDisk::attach(&directory), directory.path().join(FIRST_SEGMENT));
+    let file = qcf_store::file::DataFile::create(path).unwrap();
+    file.write(0, b"first").unwrap();
+    disk.add_transient_errors(2);
+    file.write(5, b"second").unwrap();
+    let mut content = [0; 11];
+    file.read_exact(0, &mut content).unwrap();
+    assert_eq!(&content, b"firstsecond");
+}
