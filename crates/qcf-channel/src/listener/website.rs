@@ -39,8 +39,7 @@ impl Website {
     /// Starts with a new self-signed certificate, which suits clients that list the relay by address.
     pub fn new(key: SigningKey, page: Option<Bytes>) -> Result<Arc<Self>, Error> {
         let rcgen::CertifiedKey { cert, signing_key } =
-            rcgen::generate_simple_self_signed(["localhost".to_owned()])
-                .map_err(|error| Error::General(error.to_string()))?;
+            create_self_signed_certificate().map_err(|error| Error::General(error.to_string()))?;
         let certificate = SiteCertificate::new(&key, vec![cert.into()], signing_key.into())?;
         let page = page.unwrap_or(DEFAULT_PAGE.into());
         Ok(Arc::new(Self { key, page, certificate: certificate.into() }))
@@ -101,6 +100,14 @@ impl SiteCertificate {
         let early_proof = RelayProof::sign(key, digest, &RelayProof::NO_SESSION, 0);
         Ok(Arc::new(Self { tls_config: Arc::new(config), early_proof }))
     }
+}
+
+/// Every handshake signs with its key, and P-384, the default of `rcgen`, takes ten times as long.
+fn create_self_signed_certificate() -> Result<rcgen::CertifiedKey<rcgen::KeyPair>, rcgen::Error> {
+    let signing_key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let cert =
+        rcgen::CertificateParams::new(["localhost".to_owned()])?.self_signed(&signing_key)?;
+    Ok(rcgen::CertifiedKey { cert, signing_key })
 }
 
 /// Returns `None` for a visitor's request.
