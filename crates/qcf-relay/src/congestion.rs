@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     admission::{Admission, MAX_DELAY_RATIO, Permit, ROUTE_DELAY_RATIO, UPDATE_INTERVAL},
     roster::Upstreams,
+    surge::SurgeDetector,
 };
 
 /// Above the bursts of a healthy path: a stream of the largest size takes two more round trips.
@@ -30,6 +31,7 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(6);
 pub struct CongestionControl {
     path: Admission,
     sends: Admission,
+    surge: SurgeDetector,
 }
 
 impl CongestionControl {
@@ -37,6 +39,7 @@ impl CongestionControl {
         Self {
             path: Admission::new(MIN_OPERATIONS_PER_UPDATE),
             sends: Admission::new(MIN_SENDS_PER_UPDATE),
+            surge: SurgeDetector::new(),
         }
     }
 
@@ -48,6 +51,9 @@ impl CongestionControl {
     ) -> Option<(Permit<'_>, Option<Permit<'_>>)> {
         if class.is_first && is_backlogged(reservation) {
             return None;
+        }
+        if class.is_first && class.kind == RequestKind::Stream {
+            self.surge.record_read();
         }
         let send_permit = if class.kind == RequestKind::Send {
             Some(self.sends.admit_request(class)?)
@@ -86,6 +92,11 @@ impl CongestionControl {
     /// Returns whether new operations of `kind` are being limited.
     pub fn is_congested(&self, kind: RequestKind) -> bool {
         self.path.is_limiting() || (kind == RequestKind::Send && self.sends.is_limiting())
+    }
+
+    /// Returns whether reads for which nobody waits should come back later.
+    pub fn is_deferring_syncs(&self) -> bool {
+        self.path.is_limiting() || self.surge.is_surge()
     }
 
     pub fn get_request_count(&self) -> usize {

@@ -79,6 +79,7 @@ impl Forwarder {
             requests_in_progress: self.congestion.get_request_count(),
             waiting_reads: self.congestion.get_queue_length(),
             is_limiting_operations: self.congestion.is_congested(RequestKind::Other),
+            is_deferring_syncs: self.congestion.is_deferring_syncs(),
             is_limiting_sends: self.congestion.is_congested(RequestKind::Send),
         }
     }
@@ -239,7 +240,9 @@ impl Service for Forwarder {
         let is_congested = self.congestion.is_congested(RequestKind::Stream);
         let has_queue =
             self.congestion.get_queue_length() > 0 || self.upstreams.borrow().is_awaiting_servers();
-        codec::encode(&RelayGreeting { epoch, is_congested, has_queue, keys }).into()
+        let is_deferring_syncs = self.congestion.is_deferring_syncs();
+        codec::encode(&RelayGreeting { epoch, is_congested, has_queue, is_deferring_syncs, keys })
+            .into()
     }
 
     async fn answer_request(

@@ -14,6 +14,7 @@ mod key_file;
 mod roster;
 mod status;
 mod stream_delay;
+mod surge;
 mod transition_source;
 mod upstream;
 

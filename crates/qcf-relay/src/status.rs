@@ -25,6 +25,7 @@ pub struct RelayStatus<'a> {
     pub waiting_reads: usize,
     pub is_limiting_operations: bool,
     pub is_limiting_sends: bool,
+    pub is_deferring_syncs: bool,
 }
 
 #[derive(Serialize)]

@@ -59,7 +59,7 @@ impl<'a> Connector<'a> {
                 let is_congested =
                     connection.get_recent_greeting().is_some_and(|greeting| greeting.is_congested);
                 self.context.is_congested.fetch_or(is_congested, Relaxed);
-                if is_congested {
+                if connection.get_recent_greeting().is_some_and(|it| it.is_deferring_syncs) {
                     self.context.record_deferral();
                 }
                 return Ok(connection);

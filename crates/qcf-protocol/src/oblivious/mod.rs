@@ -88,6 +88,8 @@ pub struct RelayGreeting {
     pub is_congested: bool,
     /// Whether a new read must first wait at [`QUEUE_PATH`].
     pub has_queue: bool,
+    /// Whether a read for which nobody waits should come back later.
+    pub is_deferring_syncs: bool,
     pub keys: KeyList,
 }
 

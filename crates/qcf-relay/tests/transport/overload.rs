@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use qcf_net::transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport};
+use qcf_net::{
+    core::{Core, Timing},
+    transport::{ErrorKind, OperationContext, Pooling, RelayTransport, Transport},
+};
 use qcf_protocol::{MailboxQuery, Nonce, Request};
 use tokio::task::JoinSet;
 
@@ -62,4 +65,25 @@ async fn backlog_refuses_new_sends_but_neither_admitted_ones_nor_fetches() {
     let has_recovered =
         async || send(&cluster.create_context()).await.is_ok_and(|reply| !reply.is_congested);
     wait_until("the limit is lifted", has_recovered).await;
+}
+
+#[tokio::test]
+async fn surge_of_reads_defers_background_reads_and_is_served_itself() {
+    let cluster = Cluster::start(1);
+    let transport = cluster.create_transport(Pooling::Shared { connections_per_relay: 2 });
+    let (server, network) = (cluster.get_server(0), cluster.keys.network.clone());
+    let cold_transport = Arc::new(cluster.create_transport(Pooling::PerOperation));
+    let core = Core::new(network, cold_transport, Timing::default());
+    cluster.wait_for_complete_greeting().await;
+    assert_eq!(core.start_operation().check_deferral().await.unwrap(), None);
+    let is_deferred = async || {
+        // Fewer reads at once than make the relay probe the servers, so it limits none.
+        let read = async |_| read_records(&transport, &server, &cluster.create_context(), 1).await;
+        for _ in 0..10 {
+            assert!(join_all((0..7).map(read)).await.iter().all(Result::is_ok));
+        }
+        core.start_operation().check_deferral().await.unwrap().is_some()
+    };
+    wait_until("a background read is deferred", is_deferred).await;
+    assert!(!cluster.wait_for_complete_greeting().await.is_congested);
 }
