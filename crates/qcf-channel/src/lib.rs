@@ -25,6 +25,8 @@ mod meter;
 mod monitor;
 mod segments;
 mod socket;
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod socket_options;
 mod tls;
 mod tls_provider;
 mod tls_records;

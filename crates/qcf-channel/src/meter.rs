@@ -122,6 +122,13 @@ impl LinkMeter {
         }
     }
 
+    /// Records a ping that took `duration`, of which `transfer_time` was spent receiving responses. It may
+    /// have waited behind them or crossed the link meanwhile, so it only bounds the round trip.
+    pub(crate) fn record_ping(&self, duration: Duration, transfer_time: Duration) {
+        let min_round_trip = duration.saturating_sub(transfer_time);
+        self.record_round_trip(self.get_round_trip().clamp(min_round_trip, duration));
+    }
+
     /// Records the arrival of `byte_count` bytes.
     pub fn record_read(&self, byte_count: usize) {
         if byte_count < MIN_DATA_READ_BYTES {
@@ -236,6 +243,19 @@ mod tests {
         assert_eq!(meter.get_transfer_time(), Duration::from_secs(3));
         meter.record_round_trip(Duration::ZERO);
         assert_eq!(meter.get_transfer_time(), Duration::from_secs(3));
+    }
+
+    #[test]
+    fn ping_during_a_download_moves_the_round_trip_only_into_its_bounds() {
+        for (duration_ms, transfer_ms, expected_ms) in
+            [(900, 900, 600), (5000, 4800, 600), (200, 200, 400), (200, 0, 400), (1500, 500, 800)]
+        {
+            let meter = LinkMeter::default();
+            meter.record_round_trip(Duration::from_millis(600));
+            let [duration, transfer_time] = [duration_ms, transfer_ms].map(Duration::from_millis);
+            meter.record_ping(duration, transfer_time);
+            assert_eq!(meter.get_round_trip().as_millis(), expected_ms);
+        }
     }
 
     #[tokio::test(start_paused = true)]

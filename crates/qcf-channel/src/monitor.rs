@@ -26,6 +26,10 @@ const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 /// While a listener answers only pings, their interval doubles this often, to 6.4 s. Otherwise the
 /// clients in a relay's queue would use up its CPU time.
 const MAX_PING_BACKOFF_EXPONENT: u32 = 5;
+/// TCP delivers nothing behind a lost packet, whose retransmission can be lost too. So silence within a
+/// TLS record may last this many further round trips, and [`MAX_RECOVERY_TIME`] at most.
+const RECOVERY_ROUND_TRIP_COUNT: u32 = 4;
+const MAX_RECOVERY_TIME: Duration = Duration::from_millis(2400);
 /// An unresponsive connection is closed after this further silence.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the listener's idle timeout, so that a new request never races with its close.
@@ -173,8 +177,14 @@ impl Monitor {
     }
 
     fn get_silence_limit(&self) -> Duration {
-        let Activity { meter, pacer, .. } = &*self.activity;
-        self.silence_timeout + 2 * meter.get_round_trip() + pacer.get_silence_allowance()
+        let Activity { meter, pacer, is_inside_record, .. } = &*self.activity;
+        let (round_trip, is_inside_record) =
+            (meter.get_round_trip(), is_inside_record.load(Relaxed));
+        let recovery_time = (RECOVERY_ROUND_TRIP_COUNT * round_trip).min(MAX_RECOVERY_TIME);
+        self.silence_timeout
+            + 2 * round_trip
+            + pacer.get_silence_allowance()
+            + if is_inside_record { recovery_time } else { Duration::ZERO }
     }
 
     pub async fn send_pings(
@@ -199,9 +209,29 @@ impl Monitor {
             ping_pong.ping(Ping::opaque()).await?;
             *self.activity.ping_deadline.lock() = None;
             self.activity.ping_count.fetch_add(1, Relaxed);
-            // The acknowledgement may have waited behind responses.
             let transfer_time = meter.get_transfer_time().saturating_sub(transfer_time_before);
-            meter.record_round_trip(start.elapsed().saturating_sub(transfer_time));
+            meter.record_ping(start.elapsed(), transfer_time);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn silence_within_a_record_allows_for_lost_retransmissions() {
+        for (bytes, expected_ms) in [(&[23, 3, 3, 0, 1, 9], 2000), (&[23, 3, 3, 0, 2, 9], 4400)] {
+            let (start, activity) = (Instant::now(), Activity::new(Arc::default()));
+            activity.meter.record_round_trip(Duration::from_millis(600));
+            activity.clone().create_read_observer()(bytes);
+            let _pending = PendingRequest::new(&activity);
+            let (monitor, mut is_responsive) = Monitor::new(activity, Duration::from_millis(600));
+            tokio::select! {
+                () = monitor.wait_until_expired() => {}
+                _ = is_responsive.wait_for(|is_responsive| !is_responsive) => {}
+            }
+            assert_eq!(start.elapsed().as_millis(), expected_ms);
         }
     }
 }

@@ -19,7 +19,20 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
     let stream = qcf_io::dial::connect_endpoint(address).await?;
     configure_stream(&stream)?;
+    // A sandbox may refuse the option, which costs only speed.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let _ = grow_receive_buffer(&stream);
     Ok(stream)
+}
+
+/// Linux sizes the buffer by what the process reads, which a lost packet holds up, so the window would
+/// close during a slow link's first recoveries. A high low-water mark grows the buffer for good. Unlike
+/// `SO_RCVBUF`, it lets the kernel grow it further.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
+    const INITIAL_WINDOW_BYTES: u32 = 512 << 10;
+    crate::socket_options::set_option(stream, libc::SO_RCVLOWAT, INITIAL_WINDOW_BYTES)?;
+    crate::socket_options::set_option(stream, libc::SO_RCVLOWAT, 1)
 }
 
 pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {

@@ -10,8 +10,13 @@ use std::{
     task::{Context, Poll},
 };
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::Instant,
+};
 use tokio_rustls::server::TlsStream;
+
+use super::{bbr_restart::BbrRestarts, handshake::Socket};
 
 /// Reading pauses after this many bytes until every decoded request has been accepted. Otherwise
 /// the canceled requests that queue up during a stall of this process would exceed the reset limit.
@@ -19,16 +24,30 @@ const READ_QUOTA_BYTES: usize = 32 << 10;
 
 /// `h2` flushes after every DATA frame, which would be a system call for each segment. This stream
 /// leaves the records in rustls's buffer of 64 KiB until that is full or `h2` has nothing to add.
-pub struct BatchedStream<S> {
-    stream: TlsStream<S>,
+pub struct BatchedStream {
+    stream: TlsStream<Socket>,
+    /// Present at a relay.
+    restarts: Option<BbrRestarts>,
     /// The bytes that were read since the owner last reset this.
     read_bytes: Arc<AtomicUsize>,
     has_written_since_flush: bool,
 }
 
-impl<S> BatchedStream<S> {
-    pub fn new(stream: TlsStream<S>, read_bytes: Arc<AtomicUsize>) -> Self {
-        Self { stream, read_bytes, has_written_since_flush: false }
+impl BatchedStream {
+    pub fn new(
+        stream: TlsStream<Socket>,
+        restarts: Option<BbrRestarts>,
+        read_bytes: Arc<AtomicUsize>,
+    ) -> Self {
+        Self { stream, restarts, read_bytes, has_written_since_flush: false }
+    }
+
+    fn poll_write_records(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some(restarts) = &mut self.restarts {
+            // A refused option costs only speed.
+            let _ = restarts.update_sender(&self.stream.get_ref().0.stream, Instant::now());
+        }
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     /// Encrypts as much of `slices` as fits the buffer.
@@ -39,7 +58,7 @@ impl<S> BatchedStream<S> {
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for BatchedStream<S> {
+impl AsyncRead for BatchedStream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -56,7 +75,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for BatchedStream<S> {
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for BatchedStream<S> {
+impl AsyncWrite for BatchedStream {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -73,7 +92,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for BatchedStream<S> {
         if let byte_count @ 1.. = self.buffer_plaintext(slices)? {
             return Poll::Ready(Ok(byte_count));
         }
-        let flush = Pin::new(&mut self.stream).poll_flush(context)?;
+        let flush = self.poll_write_records(context)?;
         match self.buffer_plaintext(slices)? {
             0 if flush.is_pending() => Poll::Pending,
             byte_count => Poll::Ready(Ok(byte_count)),
@@ -90,7 +109,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for BatchedStream<S> {
             context.waker().wake_by_ref();
             return Poll::Ready(Ok(()));
         }
-        Pin::new(&mut self.stream).poll_flush(context)
+        self.poll_write_records(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -9,14 +9,16 @@ use std::{
 
 use bytes::Bytes;
 use qcf_crypto::Digest;
-use tokio::{io::Interest, net::TcpStream};
+use tokio::{io::Interest, net::TcpStream, time::Instant};
 use tokio_rustls::{
     LazyConfigAcceptor,
     rustls::server::{Acceptor, CertificateType, ClientHello},
     server::TlsStream,
 };
 
-use super::{Listener, batched_stream::BatchedStream, skip_writer::SkipWriter};
+use super::{
+    Listener, batched_stream::BatchedStream, bbr_restart::BbrRestarts, skip_writer::SkipWriter,
+};
 use crate::{
     ChannelError, MAX_HEADER_LIST_BYTES, MAX_STREAMS_PER_CONNECTION,
     budget::QueuedBody,
@@ -42,7 +44,7 @@ static RELAY_SETTINGS: LazyLock<Vec<u8>> = LazyLock::new(|| {
 
 /// It skips the bytes of a wait notice.
 pub type Socket = SkipWriter<TcpStream>;
-pub type Http2Connection = h2::server::Connection<SkipWriter<BatchedStream<Socket>>, QueuedBody>;
+pub type Http2Connection = h2::server::Connection<SkipWriter<BatchedStream>, QueuedBody>;
 
 pub enum Accepted {
     Http1(Box<TlsStream<Socket>>),
@@ -74,6 +76,7 @@ impl Listener {
         socket::configure_stream(&socket.stream)?;
         // A route's algorithm overrides the listener's. Any refusal was logged at the start.
         let _ = socket::select_bbr(&socket.stream);
+        let restarts = self.website.is_some().then(|| BbrRestarts::new(Instant::now()));
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let hello = start.client_hello();
         let (config, early_data, dialer) = match &self.website {
@@ -120,7 +123,8 @@ impl Listener {
                 if has_early_greeting { RELAY_SETTINGS.len() } else { 0 },
             ),
         };
-        let stream = SkipWriter { stream: BatchedStream::new(stream, read_bytes), skip_bytes };
+        let stream =
+            SkipWriter { stream: BatchedStream::new(stream, restarts, read_bytes), skip_bytes };
         let connection = create_http2_builder(header_bytes).handshake(stream).await?;
         Ok(Accepted::Http2(Box::new(connection), dialer))
     }

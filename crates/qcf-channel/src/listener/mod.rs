@@ -3,6 +3,7 @@
 mod accept;
 mod accept_pacer;
 mod batched_stream;
+mod bbr_restart;
 mod handshake;
 mod http1;
 mod read_progress;

@@ -20,6 +20,10 @@ use super::{
     selection::{EpochClaim, RelaySelection},
 };
 
+/// With a longer round trip, the server answers before the relay's window has grown, and the records
+/// would queue behind the padding.
+const MAX_PADDED_ROUND_TRIP: Duration = Duration::from_millis(400);
+
 /// Distinguishes one operation from the others. The value is random, and is never sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId(pub(super) u64);
@@ -138,9 +142,10 @@ impl OperationContext {
         self.needs_padding.store(true, Relaxed);
     }
 
-    /// Returns true once after [`Self::set_interactive`].
+    /// Returns true once after [`Self::set_interactive`], unless the padding would delay the records.
     pub(super) fn take_padding_request(&self) -> bool {
         self.needs_padding.swap(false, Relaxed)
+            && self.meter.get_round_trip() <= MAX_PADDED_ROUND_TRIP
     }
 
     /// Records the unverified claim that `epoch` has started, for a transport with a single relay.
@@ -177,5 +182,23 @@ impl OperationContext {
     /// Returns whether the operation has connections, and each is silent despite a ping.
     pub(crate) fn is_link_silent(&self) -> bool {
         self.connections.are_all_silent()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn link_with_a_long_round_trip_gets_no_padding() {
+        let (_, network) = watch::channel(Arc::new(TestNetwork::new(4, 0, 0).network));
+        for (round_trip_ms, is_padded) in [(100, true), (600, false)] {
+            let context = OperationContext::new(network.clone());
+            context.get_meter().record_round_trip(Duration::from_millis(round_trip_ms));
+            context.set_interactive();
+            assert_eq!(context.take_padding_request(), is_padded);
+        }
     }
 }

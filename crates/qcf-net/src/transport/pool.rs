@@ -351,7 +351,8 @@ impl Relay {
         &self,
         options: DialOptions,
     ) -> Result<RelayConnection, ErrorKind> {
-        let DialOptions { route: Route { silence_timeout, .. }, proxy, meter, progress } = options;
+        let DialOptions { route, proxy, meter, progress } = options;
+        let Route { silence_timeout, stream_window_bytes, .. } = route;
         if let Err(error @ VerifyError::InvalidRelayAddress(_)) = self.entry.validate() {
             return Err(self.describe_failure(error));
         }
@@ -369,8 +370,9 @@ impl Relay {
         let stream = InspectReader::new(stream, move |bytes: &[u8]| {
             received_bytes.fetch_add(bytes.len() as u64, Relaxed);
         });
-        let (options, notices) =
+        let (mut options, notices) =
             (ConnectionOptions::new(MAX_SEALED_SIZE, silence_timeout), meter.clone());
+        options.stream_window_bytes = stream_window_bytes.unwrap_or(options.stream_window_bytes);
         let mut handshake = HttpsHandshake::start(stream, &self.entry, meter).boxed();
         let mut result = progress.run_stage(Stage::Handshake, &mut handshake).await;
         if result.is_err() && notices.get_wait_notice_count() > 0 {

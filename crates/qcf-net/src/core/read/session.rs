@@ -8,7 +8,7 @@ use std::{
 
 use qcf_protocol::{
     Schedule, ServerIndex,
-    read::{CHUNK_RECORD_COUNT, RangeRequest},
+    read::{CHUNK_RECORD_COUNT, MAX_STREAM_RECORD_COUNT, RangeRequest},
 };
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -30,6 +30,9 @@ const EARLY_REPLACEMENT_COUNT: usize = 4;
 /// The next range is requested once the expected records would take no longer than this, at the
 /// recent rate. A request takes about half of it, so the link stays busy.
 const REQUEST_LEAD: RoundTrips = RoundTrips(6);
+/// A slow link adds the records of this many link margins, of two round trips each, and one stream at
+/// most. While TCP recovers lost packets, the verified records are that far behind those on the link.
+const RECOVERY_MARGIN_COUNT: u32 = 4;
 /// The streams of a request for a fresh checkpoint run side by side, unless one owes more records than
 /// this, as after an old first checkpoint. The others would then fill the link with copies of them.
 const MAX_DUPLICATE_RECORD_COUNT: u64 = 2 * CHUNK_RECORD_COUNT;
@@ -340,7 +343,10 @@ impl ReadSession {
         });
         let expected: Vec<_> = owed.chain(requested).copied().collect();
         let expected_count: u64 = expected.iter().map(|range| range.end - range.start).sum();
-        if expected_count > self.chunk_times.len() as u64 * CHUNK_RECORD_COUNT {
+        let recent_count = self.chunk_times.len() as u64 * CHUNK_RECORD_COUNT;
+        let recovery_time = RECOVERY_MARGIN_COUNT * conditions.get_link_margin();
+        let recovery_count = (recent_count as f64 * recovery_time.div_duration_f64(lead)) as u64;
+        if expected_count > recent_count + recovery_count.min(MAX_STREAM_RECORD_COUNT) {
             return None;
         }
         let (head, range) = self.assembler.find_missing_range(&expected)?;

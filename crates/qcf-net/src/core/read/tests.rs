@@ -293,6 +293,19 @@ fn slow_round_trip_and_congestion_lengthen_the_delays() {
 }
 
 #[test]
+fn slow_link_requests_the_next_range_before_a_loss_recovery_can_drain_the_first() {
+    let mut fixture = Fixture::new(4096);
+    fixture.conditions.excess = Duration::from_millis(500);
+    // At 1 Mbit/s, the first stream ends after 5,896 ms.
+    for item in fixture.create_items(0) {
+        fixture.conditions.now += Duration::from_millis(88);
+        fixture.conditions.link_time += Duration::from_millis(88);
+        fixture.add_item(0, Ok(item));
+    }
+    assert_eq!(fixture.list_call_times_ms(), [0, 1496]);
+}
+
+#[test]
 fn fetch_without_a_quorum_asks_14_servers_for_their_heads_and_ends_stale() {
     let mut fixture = Fixture::new(10);
     fixture.conditions.relay_generation = None;

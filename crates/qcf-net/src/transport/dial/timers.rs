@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qcf_channel::MAX_ROUND_TRIP;
+use qcf_protocol::oblivious::MAX_SEALED_STREAM_SIZE;
 
 /// A stage of a dial takes one round trip, which is not yet measured.
 pub const IDLE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(2);
@@ -40,6 +41,8 @@ pub struct Route {
     pub silence_timeout: Duration,
     /// A connection may lag for this long, plus twice the duration of its handshake.
     pub lag_timeout: Duration,
+    /// Replaces the default of [`qcf_channel::ConnectionOptions::stream_window_bytes`].
+    pub stream_window_bytes: Option<u32>,
 }
 
 impl Route {
@@ -50,6 +53,8 @@ impl Route {
         max_counted_wait: Duration::from_secs(3),
         silence_timeout: Duration::from_millis(600),
         lag_timeout: Duration::from_secs(2),
+        // No window update is sent while a lost packet holds up what has arrived behind it.
+        stream_window_bytes: Some(MAX_SEALED_STREAM_SIZE as u32),
     };
 
     /// The proxy's own connection and name lookup add to a dial.
@@ -64,5 +69,7 @@ impl Route {
         max_counted_wait: Duration::ZERO,
         silence_timeout: Duration::from_secs(5),
         lag_timeout: Duration::from_secs(5),
+        // A circuit's buffers may hold a whole window of a forged stream.
+        stream_window_bytes: None,
     };
 }
