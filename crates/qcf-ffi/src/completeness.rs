@@ -35,6 +35,8 @@ pub struct MailboxStatus {
     pub request_id: Option<String>,
     /// Whether it holds the notices of earlier devices, and is read only until it is checked.
     pub is_notice_archive: bool,
+    /// Whether it is the desk mailbox, which an address reads beside its own in the period of its listing.
+    pub is_new_desk: bool,
     pub state: MailboxState,
     /// The agreed time, in Unix milliseconds, up to which it has been downloaded.
     pub checked_time_ms: Option<u64>,
@@ -128,6 +130,7 @@ impl From<qcf_client::MailboxStatus> for MailboxStatus {
         Self {
             request_id,
             is_notice_archive: status.mailbox == qcf_client::Mailbox::NoticeArchive,
+            is_new_desk: matches!(status.mailbox, qcf_client::Mailbox::Desk(_)),
             state,
             checked_time_ms: status.checked_time_ms,
             due_time_ms: status.due_time_ms,

@@ -4,7 +4,7 @@
 //! period, so its number stands where a period does: [`ARCHIVE_FLAG`], plus the last period for which
 //! those notices announce a key. It is deleted with that period.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::collections::BTreeSet;
 
 use crate::{
     Layout, LogId, MailboxQuery, MailboxSelector, Network, Schedule, VerifyError,
@@ -71,36 +71,33 @@ impl Schedule {
 }
 
 impl Network {
-    /// Returns the layout of the period or archive `period` under a checkpoint of `epoch`.
-    pub fn get_table_layout(
-        &self,
-        epoch: u64,
-        period: u32,
-    ) -> Result<Cow<'_, Layout>, VerifyError> {
+    /// Returns the layout of the period or archive `period` under a checkpoint of `epoch`. That of a
+    /// period has its [initial desks](crate::listing).
+    pub fn get_table_layout(&self, epoch: u64, period: u32) -> Result<Layout, VerifyError> {
         let layouts = self.get_layouts(epoch)?;
         Ok(match is_archive(period) {
             true => self.get_archive_layout(period),
-            false => Cow::Borrowed(find_layout(layouts, period)),
+            false => Layout {
+                desks: self.get_initial_desks(epoch, period).clone(),
+                ..*find_layout(layouts, period)
+            },
         })
     }
 
     /// Like [`Self::get_table_layout`] for the latest known epoch.
-    pub fn get_latest_layout(&self, period: u32) -> Cow<'_, Layout> {
+    pub fn get_latest_layout(&self, period: u32) -> Layout {
         self.get_table_layout(self.get_config().epoch, period).expect("the latest epoch is known")
     }
 
     /// Returns the layout of the archive's first period when that began. Later configurations may
     /// have dropped it.
-    fn get_archive_layout(&self, archive: u32) -> Cow<'_, Layout> {
+    fn get_archive_layout(&self, archive: u32) -> Layout {
         let first_period = (archive & !ARCHIVE_FLAG).saturating_sub(ARCHIVE_LIFETIME);
         let start_ms = self.get_schedule().get_period_start_ms(first_period);
         let epoch = self.list_epoch_starts().rfind(|(time_ms, _)| *time_ms < start_ms);
         let layouts = epoch.map_or(&*self.get_genesis().config.parameters.layouts, |it| it.1);
         let layout = find_layout(layouts, first_period);
-        match layout.mailbox_bits > MAX_ARCHIVE_MAILBOX_BITS {
-            true => Cow::Owned(Layout { mailbox_bits: MAX_ARCHIVE_MAILBOX_BITS, ..layout.clone() }),
-            false => Cow::Borrowed(layout),
-        }
+        Layout { mailbox_bits: layout.mailbox_bits.min(MAX_ARCHIVE_MAILBOX_BITS), ..layout.clone() }
     }
 }
 
@@ -108,7 +105,11 @@ impl MailboxQuery {
     /// Names the mailbox of `selector` in the archives, by the first archive of each layout.
     pub fn for_archives(network: &Network, selector: &MailboxSelector) -> Self {
         let layouts = network.list_epoch_starts().flat_map(|(_, layouts)| layouts);
-        let first_periods = layouts.map(|layout| layout.first_period).chain([0]);
+        // A change can edit the desks of a layout that has started.
+        let edited_periods = (network.list_epoch_starts())
+            .map(|(time_ms, _)| network.get_schedule().get_period(time_ms).saturating_add(1));
+        let first_periods =
+            layouts.map(|layout| layout.first_period).chain(edited_periods).chain([0]);
         let archives: BTreeSet<_> = first_periods
             .map(|period| get_archive(period.saturating_add(ARCHIVE_PERIOD_COUNT - 1)))
             .collect();

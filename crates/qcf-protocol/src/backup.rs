@@ -81,7 +81,7 @@ impl BackupKey {
 
     pub fn select_mailbox(&self) -> MailboxSelector {
         let hash = Digest(*derive_key("qcf-v1-backup-mailbox", &self.0, &[]));
-        MailboxSelector { hash, address: None, is_for_archives: false }
+        MailboxSelector::from_hash(hash)
     }
 
     /// Each record has a random U, and so a key of its own, on whichever device it is sealed.

@@ -15,6 +15,7 @@ pub mod endpoint;
 pub mod epoch_range;
 pub mod error;
 mod field;
+pub mod listing;
 pub mod mailbox;
 pub mod merkle;
 pub mod message;

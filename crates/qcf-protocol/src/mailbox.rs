@@ -7,7 +7,7 @@ use qcf_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    MailboxSelector, Network, Parameters, ReceiptProof, Record, VerifiedCheckpoint, VerifyError,
+    MailboxSelector, Network, ReceiptProof, Record, VerifiedCheckpoint, VerifyError,
     archive::is_archive,
     codec::encode,
     constants::PAGE_RECORD_COUNT,
@@ -211,18 +211,6 @@ impl VerifiedHead {
 }
 
 impl MailboxQuery {
-    pub fn new(parameters: &Parameters, selector: &MailboxSelector) -> Self {
-        let layouts = parameters.layouts.iter();
-        Self(
-            layouts
-                .map(|layout| LogId {
-                    period: layout.first_period,
-                    mailbox: layout.get_mailbox(selector),
-                })
-                .collect(),
-        )
-    }
-
     pub fn get_mailbox(&self, period: u32) -> Option<u32> {
         self.0
             .iter()

@@ -135,7 +135,7 @@ impl ReplyCapability {
             return prefix.to_selector();
         }
         let hash = Digest(*derive_key("qcf-v1-reply-mailbox", &self.secret, &[]));
-        MailboxSelector { hash, address: None, is_for_archives: false }
+        MailboxSelector::from_hash(hash)
     }
 
     /// Returns the token of the thread that this request starts.

@@ -134,9 +134,7 @@ fn choose_selector(network: &Network, layout: &Layout, rng: &mut impl Rng) -> Ma
     let is_desk = rng.random_range(0..count_used_mailboxes(layout)) == layout.get_desk_mailbox();
     match layout.desks.iter().choose(rng).filter(|_| is_desk) {
         Some(address) => network.select_mailbox(address),
-        None => {
-            MailboxSelector { hash: Digest(rng.random()), address: None, is_for_archives: false }
-        }
+        None => MailboxSelector::from_hash(Digest(rng.random())),
     }
 }
 
@@ -147,7 +145,7 @@ async fn send_cover(core: Core) -> bool {
         && let Some(terms) = checkpoint.get_network().get_work_terms_at(checkpoint.get_time_ms())
     {
         let network = checkpoint.get_network();
-        let selector = choose_selector(network, checkpoint.get_layout(), &mut rand::rng());
+        let selector = choose_selector(network, &checkpoint.get_layout(), &mut rand::rng());
         let mut submissions = [terms.period, get_archive(terms.period)].map(|period| {
             let mailbox = network.get_latest_layout(period).get_mailbox(&selector);
             WorkTerms { period, ..terms }.create_cover(mailbox, &mut rand::rng())

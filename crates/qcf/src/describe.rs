@@ -68,7 +68,9 @@ fn list_stale_causes(completeness: &Completeness) -> Vec<String> {
 
 pub fn describe_warning(warning: &Warning) -> String {
     let subject = match warning.mailbox {
-        Mailbox::Own | Mailbox::NoticeArchive => "Messages to your address".to_owned(),
+        Mailbox::Own | Mailbox::NoticeArchive | Mailbox::Desk(_) => {
+            "Messages to your address".to_owned()
+        }
         Mailbox::Reply(id) => format!("Replies to your request {}", format_short_id(&id)),
     };
     let periods = match warning.periods.len() {

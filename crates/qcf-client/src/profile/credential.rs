@@ -174,6 +174,7 @@ impl Profile {
                 device_key: Secret(*credential.device_key.to_bytes()),
                 keys,
             })?;
+            transaction.update_desk_subscriptions(&transaction.extend_network(network)?)?;
             Ok(true)
         })?;
         if is_stored { Ok(()) } else { Err(InputError::OtherAddress.into()) }

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use qcf_protocol::Digest;
+use qcf_protocol::{Digest, LogId};
 
 use super::{
     Identity, InboxEntry, Message, MessageKind, Profile, ProfileError, SentRequest, StorageResult,
@@ -33,10 +33,31 @@ impl Profile {
     }
 }
 
+/// Where and when the servers appended a message. It orders the messages of one mailbox as they agreed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LogPosition {
+    log: LogId,
+    position: u64,
+    time_ms: Option<u64>,
+}
+
 impl Message {
-    /// Orders the messages of one mailbox as the servers agreed.
-    pub(crate) fn get_log_position(&self) -> (u32, u64) {
-        (self.log.period, self.position)
+    pub(crate) fn get_log_position(&self) -> LogPosition {
+        LogPosition { log: self.log, position: self.position, time_ms: self.time_ms }
+    }
+
+    fn precedes(&self, other: &Self) -> bool {
+        self.get_log_position().precedes(other.get_log_position())
+    }
+}
+
+impl LogPosition {
+    /// An address that is listed as a desk has two logs in that period, which only the slots order.
+    pub fn precedes(self, other: Self) -> bool {
+        match self.log.period == other.log.period && self.log != other.log {
+            true => (self.time_ms, self.log) < (other.time_ms, other.log),
+            false => self < other,
+        }
     }
 }
 
@@ -56,8 +77,7 @@ impl Transaction<'_> {
 
     /// Returns whether `entry` claims a thread of which the inbox holds an earlier request.
     pub(super) fn is_follow_up(&self, entry: &InboxEntry) -> StorageResult<bool> {
-        let is_earlier =
-            |it: &InboxEntry| it.message.get_log_position() < entry.message.get_log_position();
+        let is_earlier = |it: &InboxEntry| it.message.precedes(&entry.message);
         Ok(self.list_thread_start(&entry.message)?.iter().any(is_earlier)
             && self.claims_thread(entry)?)
     }
@@ -65,7 +85,7 @@ impl Transaction<'_> {
     /// Marks the stored follow-ups that `message` precedes, and that arrived without such a request.
     pub(super) fn prove_later_follow_ups(&self, message: &Message) -> StorageResult<()> {
         for later in self.list_thread_start(message)? {
-            if message.get_log_position() < later.message.get_log_position()
+            if message.precedes(&later.message)
                 && !later.message.is_follow_up
                 && self.claims_thread(&later)?
             {
@@ -84,7 +104,7 @@ impl Transaction<'_> {
         };
         let Some(first) = self.find_first_request(thread_id)? else { return Ok(Vec::new()) };
         let entries = self.scan_entries(&[first], |_, entry| Some(entry))?;
-        if entries.iter().all(|it| it.message.get_log_position() < message.get_log_position()) {
+        if entries.iter().all(|it| it.message.precedes(message)) {
             return Ok(entries);
         }
         let summaries =

@@ -51,6 +51,7 @@ pub use self::{
 };
 pub(crate) use self::{
     credential::Identity,
+    follow_ups::LogPosition,
     inbox::InboxEntry,
     outbox::OpenRequest,
     schema::Transaction,

@@ -53,10 +53,12 @@ impl StoredNetwork {
         }
         let epoch = network.get_config().epoch;
         let later = self.transitions.iter().filter(|transition| transition.get_epoch() > epoch);
-        core.restore_transitions(later.cloned().collect()).map_err(|error| {
-            ProfileErrorKind::Damaged(format!("a stored configuration is invalid: {error}"))
-        })
+        core.restore_transitions(later.cloned().collect()).map_err(describe_invalid_transition)
     }
+}
+
+fn describe_invalid_transition(error: impl std::fmt::Display) -> ProfileErrorKind {
+    ProfileErrorKind::Damaged(format!("a stored configuration is invalid: {error}"))
 }
 
 impl Profile {
@@ -96,19 +98,30 @@ impl Transaction<'_> {
             Some(row) if row.full_transitions.is_empty() => {}
             _ => self.put(&NetworkRow { id, full_transitions: Vec::new() })?,
         }
+        let mut has_new_epoch = false;
         for index in (0..epoch.div_ceil(ROW_EPOCH_COUNT)).rev() {
             let epochs = index * ROW_EPOCH_COUNT + 1..=(index + 1) * ROW_EPOCH_COUNT;
             let transitions = Vec::from_iter(epochs.map_while(|it| network.get_transition(it)));
             let stored = self.get::<TransitionRow>(&index)?;
             if stored.as_ref().is_none_or(|row| row.transitions.len() < transitions.len()) {
                 self.put(&TransitionRow { index, transitions })?;
+                has_new_epoch = true;
             }
             // The rows before a stored one are full.
             if stored.is_some() {
                 break;
             }
         }
-        Ok(())
+        if has_new_epoch { self.update_desk_subscriptions(network) } else { Ok(()) }
+    }
+
+    /// Returns `network` with the later epochs that the profile has stored.
+    pub(super) fn extend_network(&self, network: &Network) -> StorageResult<Network> {
+        let mut network = network.clone();
+        let stored = self.get_network_after(network.get_config().epoch)?;
+        let transitions = stored.into_iter().flat_map(|stored| stored.transitions);
+        network.restore_transitions(transitions).map_err(describe_invalid_transition)?;
+        Ok(network)
     }
 
     /// Reads only the rows that can hold a transition to an epoch after `epoch`.

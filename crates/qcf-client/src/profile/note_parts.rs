@@ -88,13 +88,17 @@ impl Transaction<'_> {
             return Ok(());
         };
         let finished_ids = Vec::from_iter(self.list_finished_requests()?.iter().map(|it| it.id));
-        let to_checked_time = |it: Subscription| (it.mailbox, it.checked_time_ms);
-        let checked_times: BTreeMap<_, _> = self.list()?.into_iter().map(to_checked_time).collect();
+        // At a period's end, the parts of one note can lie in both mailboxes of a listed address.
+        let mut checked_times = BTreeMap::new();
+        for Subscription { mailbox, checked_time_ms, .. } in self.list_subscriptions()? {
+            let time_ms = checked_times.entry(mailbox.to_canonical()).or_insert(checked_time_ms);
+            *time_ms = checked_time_ms.min(*time_ms);
+        }
         // The latest part of a note takes the earlier ones with it.
         parts.sort_by_key(|part| Reverse(part.position.earlier_links.len()));
         let mut expired_links = Vec::new();
         for part in parts {
-            let checked_time_ms = checked_times.get(&part.mailbox);
+            let checked_time_ms = checked_times.get(&part.mailbox.to_canonical());
             let is_expired = checked_time_ms.is_none_or(|it| *it > Some(part.get_deadline_ms()))
                 || part.get_request_id().is_some_and(|id| finished_ids.contains(&id));
             if is_expired || self.is_complete(&part)? {

@@ -82,6 +82,7 @@ impl Transaction<'_> {
         if periods.is_empty() || self.is_decoy(mailbox)? {
             return Ok(());
         }
+        let mailbox = mailbox.to_canonical();
         for stored in self.list::<Warning>()? {
             let Range { start, end } = stored.periods;
             if (stored.mailbox, stored.cause) == (mailbox, cause)

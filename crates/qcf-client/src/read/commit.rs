@@ -170,6 +170,8 @@ impl Commit {
             }
         }
 
+        transaction.update_desk_subscriptions(&network)?;
+
         let (loaded_pages, has_more_pages) =
             transaction.load_pages(&changes.skipped_page_keys, changes.load_record_count)?;
         Ok(CommitResult { keys, checks, loaded_pages, has_more_pages, summary: None })

@@ -94,9 +94,16 @@ impl Completeness {
         are_downloads_fresh: bool,
     ) -> Freshness {
         let needs_keys = !matches!(selection, Selection::One(Mailbox::Reply(_)));
-        // A concurrent send or renewal can add to what a fetch of all mailboxes had planned.
+        // A concurrent send, a renewal or a listing can add to what the call had planned.
+        let is_missing = |status: &MailboxStatus| {
+            status.state != MailboxState::Checked
+                && matches!(
+                    (selection, status.mailbox),
+                    (Selection::All, _) | (Selection::Due, Mailbox::Desk(_))
+                )
+        };
         let is_fresh = are_downloads_fresh
-            && (selection != Selection::All || self.count_unchecked_mailboxes() == 0)
+            && !self.mailboxes.iter().any(is_missing)
             && self.untried_record_count == 0
             && !(needs_keys && self.key_status == Some(KeyStatus::Expired));
         if is_fresh { Freshness::Fresh } else { Freshness::Stale }

@@ -128,7 +128,7 @@ impl Trial {
     ) -> Self {
         let job_count = decryptor.get_thread_count().min(page.records.len());
         let task = Arc::new(TrialTask {
-            keys: keys.0.get(&page.mailbox).cloned(),
+            keys: keys.0.get(&page.mailbox.to_canonical()).cloned(),
             page,
             network,
             next_index: AtomicUsize::new(0),
@@ -172,13 +172,13 @@ impl TriedPage {
     /// A page from a download can be newer than the keys that were tried on it, and then hold the
     /// reply to a request that a concurrent command has sent. A queued page is older than its keys.
     pub fn is_valid(&self, keys: &ProfileKeys) -> bool {
-        let current_ids = keys.0.get(&self.page.mailbox).map(|keys| &keys.ids);
+        let current_ids = keys.0.get(&self.page.mailbox.to_canonical()).map(|keys| &keys.ids);
         self.update_index.is_none() || self.keys.as_ref().map(|keys| &keys.ids) == current_ids
     }
 
     pub fn is_key_missing(&self) -> bool {
         let has_key = |keys: &Arc<MailboxKeys>| keys.keyring.has_identity_key(self.page.log.period);
-        self.page.mailbox == Mailbox::Own && !self.keys.as_ref().is_some_and(has_key)
+        self.page.mailbox.to_canonical() == Mailbox::Own && !self.keys.as_ref().is_some_and(has_key)
     }
 
     pub fn has_messages(&self) -> bool {

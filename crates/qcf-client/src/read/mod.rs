@@ -15,6 +15,7 @@ mod commit_planner;
 mod coverage;
 mod decryption;
 mod deferral;
+mod desk;
 mod download;
 mod fetch;
 mod keyring;

@@ -98,7 +98,9 @@ impl AllowanceShares {
         let free_count = self.total_count.saturating_sub(self.used_count);
         let share = match (mailbox, self.unstarted_download_count.min(self.max_concurrency)) {
             (_, 0 | 1) => free_count,
-            (Mailbox::Own, _) => free_count - free_count / ALLOWANCE_PER_REPLY_RESERVE,
+            (Mailbox::Own | Mailbox::Desk(_), _) => {
+                free_count - free_count / ALLOWANCE_PER_REPLY_RESERVE
+            }
             (_, download_count) => free_count / download_count as u64,
         };
         let reserved_count = share.max(MIN_WINDOW.min(self.total_count));

@@ -1,6 +1,6 @@
 //! What one call reads, fixed by one snapshot of the profile before it connects.
 
-use std::time::SystemTime;
+use std::{sync::Arc, time::SystemTime};
 
 use qcf_protocol::{MailboxSelector, Network, archive::get_archive};
 use rand::Rng;
@@ -34,6 +34,8 @@ pub(super) struct ReadPlan {
     /// Whether a relay may defer the call.
     pub is_deferrable: bool,
     pub first_operation: FirstOperation,
+    /// What the plan was made from.
+    pub rows: Arc<SnapshotRows>,
 }
 
 /// What one download reads.
@@ -58,7 +60,7 @@ impl Selection {
         match self {
             Self::All | Self::Due => InputError::NoMailbox,
             Self::One(Mailbox::Own | Mailbox::NoticeArchive) => InputError::NotRegistered,
-            Self::One(Mailbox::Reply(_)) => InputError::NotPolled,
+            Self::One(Mailbox::Reply(_) | Mailbox::Desk(_)) => InputError::NotPolled,
         }
     }
 }
@@ -132,7 +134,25 @@ impl Client {
             allowance,
             is_deferrable,
             first_operation,
+            rows: snapshot.rows.clone(),
         })
+    }
+
+    /// Returns the reads of the desk mailbox that a call for `planned_mailboxes` lacks, because it has
+    /// learned of a listing since it took `rows`. It reads nothing from the profile.
+    pub(super) fn plan_desk_reads(
+        &self,
+        rows: &SnapshotRows,
+        planned_mailboxes: &[Mailbox],
+    ) -> Vec<Target> {
+        let network = self.core.get_network();
+        let subscriptions = rows.list_desk_subscriptions(&network).into_iter();
+        subscriptions
+            .filter(|subscription| !planned_mailboxes.contains(&subscription.mailbox))
+            .filter_map(|it| {
+                create_target(rows, &network, it, &mut self.core.create_schedule_rng())
+            })
+            .collect()
     }
 }
 
@@ -157,6 +177,13 @@ fn create_target(
                 get_archive(identity.last_period),
                 None,
             )
+        }
+        Mailbox::Desk(period) => {
+            let address = &rows.identity.as_ref()?.address;
+            let window = network.list_listing_windows(address).remove(&period)?;
+            let selector =
+                MailboxSelector { is_for_desks: true, ..network.select_mailbox(address) };
+            (selector, period, Some(window.start_ms))
         }
         Mailbox::Reply(_) => {
             let request = rows.get_polled_request(mailbox)?;

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::decryption::{DecryptedRecord, TriedPage};
-use crate::{Digest, Message, MessageKind, Profile, ProfileError};
+use crate::{Digest, Message, MessageKind, Profile, ProfileError, profile::LogPosition};
 
 pub(super) type MessageListener = Arc<dyn Fn(Vec<Message>) + Send + Sync>;
 
@@ -18,7 +18,7 @@ pub(super) struct Preview {
     /// The ids of the messages, and for notices those of their devices.
     shown_ids: Mutex<HashSet<Digest>>,
     /// The log position of the earliest request of each thread, which may not be committed yet.
-    thread_starts: Mutex<HashMap<Digest, (u32, u64)>>,
+    thread_starts: Mutex<HashMap<Digest, LogPosition>>,
 }
 
 impl Preview {
@@ -69,7 +69,9 @@ impl Preview {
         };
         let (position, mut starts) = (message.get_log_position(), self.thread_starts.lock());
         let start = starts.entry(thread_id).or_insert(position);
-        *start = position.min(*start);
-        *start < position
+        if position.precedes(*start) {
+            *start = position;
+        }
+        start.precedes(position)
     }
 }

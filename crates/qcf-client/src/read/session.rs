@@ -109,7 +109,7 @@ impl Client {
     /// Downloads the targets of `plan` until `deadline`, and sends the result to `updates` last.
     pub(super) async fn run_session(
         &self,
-        ReadPlan { selection, first_mailbox, mut targets, allowance, first_operation, .. }: ReadPlan,
+        ReadPlan { selection, first_mailbox, mut targets, allowance, first_operation, rows, .. }: ReadPlan,
         deadline: Instant,
         admission: &Admission,
         updates: &mpsc::UnboundedSender<Update>,
@@ -137,6 +137,7 @@ impl Client {
             Ok(operation) => admission.set_first_operation(operation),
             Err(cause) => session.skip_downloads(std::mem::take(&mut targets), cause, &mut result),
         }
+        let planned_mailboxes = Vec::from_iter(targets.iter().map(|it| it.scope.mailbox));
         let (immediate, mut deferred): (Vec<_>, Vec<_>) =
             targets.into_iter().partition(|target| target.due_time_ms.is_none());
         if immediate.is_empty() && !deferred.is_empty() {
@@ -153,6 +154,9 @@ impl Client {
             let mut receiver = session.time_ms.subscribe();
             let time_ms = receiver.wait_for(Option::is_some).await.ok().and_then(|time| *time);
             deferred.retain(|target| target.due_time_ms <= time_ms);
+            if time_ms > Some(0) && !matches!(selection, Selection::One(_)) {
+                deferred.extend(self.plan_desk_reads(&rows, &planned_mailboxes));
+            }
             // The zero delay stands for the call that gave the time.
             let delays = session.draw_start_delays(deferred.len() + 1).split_off(1);
             session.run_downloads(deferred, delays).await

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, Schedule, VerifiedCheckpoint};
 
-use super::{AgreedTime, schedule::MAX_DUE_DELAY};
+use super::{AgreedTime, desk::DORMANT_DUE_TIME_MS, schedule::MAX_DUE_DELAY};
 use crate::{
     Profile, ProfileError, WarningCause,
     core::{Freshness, LogRange},
@@ -22,9 +22,12 @@ pub enum Mailbox {
     /// The notices of the registered address's earlier devices. The profile reads it after each
     /// registration, and when it has missed a period of its own mailbox.
     NoticeArchive,
+    /// The desk mailbox of this period, in which the operators have listed the registered address. It
+    /// takes the requests since then. From the next period on it is [`Self::Own`].
+    Desk(u32),
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Subscription {
     pub mailbox: Mailbox,
     /// Every earlier period has been downloaded to its end, or has a warning.
@@ -85,9 +88,15 @@ impl Mailbox {
     /// Returns `None` unless this is a reply mailbox.
     pub fn get_request_id(self) -> Option<Digest> {
         match self {
-            Self::Own | Self::NoticeArchive => None,
+            Self::Own | Self::NoticeArchive | Self::Desk(_) => None,
             Self::Reply(id) => Some(id),
         }
+    }
+
+    /// Returns [`Self::Own`] for each mailbox that takes requests to the registered address, since they
+    /// share their keys and warnings. Returns any other unchanged.
+    pub(crate) fn to_canonical(self) -> Self {
+        if matches!(self, Self::Desk(_)) { Self::Own } else { self }
     }
 }
 
@@ -111,9 +120,13 @@ impl Subscription {
         }
     }
 
-    /// Returns whether this is the notice archive, and needs no read.
+    /// Returns whether this is the notice archive or the desk mailbox, and needs no read.
     pub fn is_dormant(&self) -> bool {
-        self.mailbox == Mailbox::NoticeArchive && self.due_time_ms.is_some()
+        match self.mailbox {
+            Mailbox::NoticeArchive => self.due_time_ms.is_some(),
+            Mailbox::Desk(_) => self.due_time_ms == Some(DORMANT_DUE_TIME_MS),
+            Mailbox::Own | Mailbox::Reply(_) => false,
+        }
     }
 
     pub fn get_cursor(&self, period: u32) -> u64 {
@@ -126,7 +139,9 @@ impl Subscription {
         // With shorter periods, the servers could delete a reply before its mailbox is due.
         let may_wait = u128::from(latest_time.schedule.period_ms) >= 2 * MAX_DUE_DELAY.as_millis();
         self.due_time_ms.filter(|due_time_ms| {
-            self.mailbox != Mailbox::Own && may_wait && *due_time_ms > latest_time.time_ms
+            self.mailbox.to_canonical() != Mailbox::Own
+                && may_wait
+                && *due_time_ms > latest_time.time_ms
         })
     }
 
@@ -216,7 +231,7 @@ impl SnapshotRows {
     }
 }
 
-/// Omits a dormant notice archive.
+/// Omits the dormant ones.
 fn order_subscriptions(mut subscriptions: Vec<Subscription>) -> Vec<Subscription> {
     subscriptions.retain(|subscription| !subscription.is_dormant());
     subscriptions.sort_by_key(|subscription| {
@@ -347,9 +362,11 @@ impl Transaction<'_> {
                 continue;
             }
             let start = subscription.first_open_period.max(subscription.first_promised_period);
-            let end = match self.get_polled_request(subscription.mailbox)? {
-                Some(request) => request.get_last_period(schedule).saturating_add(1),
-                None => u32::MAX,
+            let end = match (self.get_polled_request(subscription.mailbox)?, subscription.mailbox) {
+                (Some(request), _) => request.get_last_period(schedule).saturating_add(1),
+                (None, Mailbox::Desk(_)) if subscription.is_dormant() => start,
+                (None, Mailbox::Desk(period)) => period.saturating_add(1),
+                (None, _) => u32::MAX,
             };
             let periods = start..end.min(first_retained_period);
             self.add_warning(subscription.mailbox, WarningCause::Deleted, periods, schedule)?;

@@ -104,7 +104,7 @@ impl<'a> RecordBuilder<'a> {
         note: &impl AsRef<NoteField>,
     ) -> Result<(Submission, ReplyKey), InputError> {
         let network = self.network;
-        let log = self.select_log(&network.select_mailbox(recipient));
+        let log = network.select_request_log(self.period, recipient);
         if !sender.certificate.get_claim(sender.address).get_periods(network).contains(&log.period)
         {
             return Err(InputError::RegistrationExpired);
@@ -159,7 +159,7 @@ impl<'a> RecordBuilder<'a> {
         ephemeral: &Ephemeral,
         plaintext: &Plaintext,
     ) -> (Submission, ReplyKey) {
-        let log = self.select_log(&self.network.select_mailbox(recipient));
+        let log = self.network.select_request_log(self.period, recipient);
         let (record, secret) =
             Record::encrypt(self.network, recipient, log, self.expiry_s, ephemeral, plaintext);
         (
@@ -170,8 +170,7 @@ impl<'a> RecordBuilder<'a> {
 
     fn select_log(&self, selector: &MailboxSelector) -> LogId {
         let period = self.period;
-        let layout = self.network.get_config().parameters.get_layout(period);
-        LogId { period, mailbox: layout.get_mailbox(selector) }
+        LogId { period, mailbox: self.network.get_latest_layout(period).get_mailbox(selector) }
     }
 }
 

@@ -9,6 +9,7 @@ mod commit_timing;
 mod completeness;
 mod damage;
 mod deletion;
+mod desks;
 mod devices;
 mod fetch;
 mod inbox;

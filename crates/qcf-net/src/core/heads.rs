@@ -102,8 +102,8 @@ impl FreshCheckpoint {
     }
 
     /// Returns how addresses map to mailboxes in the current period.
-    pub fn get_layout(&self) -> &Layout {
-        self.network.get_config().parameters.get_layout(self.get_period())
+    pub fn get_layout(&self) -> Layout {
+        self.network.get_latest_layout(self.get_period())
     }
 
     /// Returns the log for a record to `selector` that is created now.
@@ -235,9 +235,7 @@ impl Operation {
             Some(selector) if selector.is_for_archives => {
                 MailboxQuery::for_archives(&self.get_network(), selector)
             }
-            Some(selector) => {
-                MailboxQuery::new(&self.get_network().get_config().parameters, selector)
-            }
+            Some(selector) => MailboxQuery::new(&self.get_network(), selector),
             None => MailboxQuery(Vec::new()),
         }
     }

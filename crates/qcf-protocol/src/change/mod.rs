@@ -36,8 +36,8 @@ pub enum ChangeError {
     #[error("the proposal expired at {expiry_ms} ms, and the agreed time is {time_ms} ms")]
     Expired { expiry_ms: u64, time_ms: u64 },
     #[error(
-        "mailbox_bits and desks may change only for a period that has not started and has no \
-        slot that mixes may have offered, which excludes period {period}"
+        "mailbox_bits may change only for a period that has not started and has no open slot, \
+        which excludes period {period}"
     )]
     PeriodStarted { period: u32 },
     #[error(
@@ -163,13 +163,15 @@ impl Proposal {
         }
     }
 
-    /// Returns whether `period` would map addresses to other mailboxes than it does in `network`.
+    /// Returns whether `period` would map addresses to other mailboxes than it does in `network`. Once the
+    /// servers mix, a period keeps its [initial desks](crate::listing) whatever is listed.
     pub fn changes_layout(&self, network: &Network, period: u32) -> bool {
         let (old, new) = (
             network.get_config().parameters.get_layout(period),
             self.parameters.get_layout(period),
         );
-        (old.mailbox_bits, &old.desks) != (new.mailbox_bits, &new.desks)
+        old.mailbox_bits != new.mailbox_bits
+            || (!self.parameters.has_server_mixing && old.desks != new.desks)
     }
 }
 

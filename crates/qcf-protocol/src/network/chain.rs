@@ -164,7 +164,9 @@ impl Network {
         }
         let (digest, previous) = (transition.checkpoint.header.config_digest, self.epochs.last());
         let epoch = Epoch::new(self.get_schedule(), &config, digest, previous.map(Arc::as_ref));
-        self.epochs.push(Arc::new(Epoch { transition: Some(transition), ..epoch }));
+        let horizon_ms = (config.parameters.has_server_mixing)
+            .then(|| self.get_offer_horizon_ms(transition.checkpoint.header.time_ms));
+        self.epochs.push(Arc::new(Epoch { transition: Some(transition), horizon_ms, ..epoch }));
         self.config = Arc::new(config);
     }
 
@@ -183,7 +185,7 @@ impl Network {
 }
 
 impl Epoch {
-    /// Shares with `previous` what has not changed. The result has no transition.
+    /// Shares with `previous` what has not changed. The result has no transition and no horizon.
     pub(super) fn new(
         schedule: &Schedule,
         config: &Config,
@@ -202,14 +204,20 @@ impl Epoch {
             transition: None,
             roster: roster.cloned().unwrap_or_else(create_roster),
             layouts: config.parameters.layouts.clone(),
+            horizon_ms: None,
             slot_table: same_table.cloned().unwrap_or_else(|| Arc::new(table)),
             max_slot_s: config.parameters.slot_s.max(previous.map_or(0, |it| it.max_slot_s)),
             valid_next_rosters: Mutex::default(),
         }
     }
 
+    /// Returns the time of the block before this epoch, or 0.
+    pub(crate) fn get_start_ms(&self) -> u64 {
+        self.get_checkpoint().map_or(0, |checkpoint| checkpoint.header.time_ms)
+    }
+
     /// Returns the last checkpoint of the epoch before this one.
-    pub(super) fn get_checkpoint(&self) -> Option<&Checkpoint> {
+    pub(crate) fn get_checkpoint(&self) -> Option<&Checkpoint> {
         self.transition.as_ref().map(|transition| &transition.checkpoint)
     }
 }

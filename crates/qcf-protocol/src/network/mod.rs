@@ -87,13 +87,16 @@ pub struct Network {
 
 /// What outlives an epoch. Its memory follows the size of the change that started it.
 #[derive(Debug)]
-struct Epoch {
-    number: u64,
+pub(crate) struct Epoch {
+    pub number: u64,
     config_digest: Digest,
     /// Epoch 0 has none.
     transition: Option<CompactTransition>,
     roster: Arc<EpochRoster>,
-    layouts: Vec<Layout>,
+    pub layouts: Vec<Layout>,
+    /// The [offer horizon](Network::get_offer_horizon_ms) of the block before it, if the servers mix in it.
+    /// No sender of an earlier epoch has a slot that ends later.
+    pub horizon_ms: Option<u64>,
     slot_table: Arc<SlotTable>,
     /// The longest slot of this epoch and of all before it.
     max_slot_s: u32,
@@ -241,8 +244,11 @@ impl Network {
 
     /// Returns the layouts of each epoch with the time of the block before it, or 0.
     pub(crate) fn list_epoch_starts(&self) -> impl DoubleEndedIterator<Item = (u64, &[Layout])> {
-        (self.epochs.iter())
-            .map(|it| (it.get_checkpoint().map_or(0, |it| it.header.time_ms), &*it.layouts))
+        self.epochs.iter().map(|it| (it.get_start_ms(), &*it.layouts))
+    }
+
+    pub(crate) fn get_epochs(&self) -> &[Arc<Epoch>] {
+        &self.epochs
     }
 
     pub(crate) fn get_slot_table(&self) -> &SlotTable {
@@ -262,11 +268,8 @@ impl Network {
     /// The hash never depends on the period: the intersection of changing mailboxes would name a
     /// user.
     pub fn select_mailbox(&self, address: &Address) -> MailboxSelector {
-        MailboxSelector {
-            hash: hash_labeled("qcf-v1-mailbox", &(self.id, address)),
-            address: Some(address.clone()),
-            is_for_archives: false,
-        }
+        let hash = hash_labeled("qcf-v1-mailbox", &(self.id, address));
+        MailboxSelector { address: Some(address.clone()), ..MailboxSelector::from_hash(hash) }
     }
 
     /// Returns the signing keys of the roster of `epoch`, by index. They are decoded once.

@@ -88,6 +88,8 @@ pub struct MailboxSelector {
     pub address: Option<Address>,
     /// Whether a read is of the [notice archives](crate::archive), and not of the periods.
     pub is_for_archives: bool,
+    /// Whether it gives the desk mailbox, whatever a layout lists.
+    pub is_for_desks: bool,
 }
 
 /// Returns the largest `mailbox_bits` that leaves a mean of [`MIN_USERS_PER_MAILBOX`] users or
@@ -171,7 +173,8 @@ impl Parameters {
         SlotSettings { slot_s, record_difficulty, pass_limit_per_s, cover_per_mailbox_per_hour }
     }
 
-    /// Returns the layout of `period`. The parameters must have passed [`Self::validate`].
+    /// Returns the layout of `period`, with the desks that are listed now. The parameters must have passed
+    /// [`Self::validate`]. The mailbox of an address follows from [`crate::Network::get_latest_layout`].
     pub fn get_layout(&self, period: u32) -> &Layout {
         find_layout(&self.layouts, period)
     }
@@ -229,9 +232,18 @@ pub(crate) fn find_layout(layouts: &[Layout], period: u32) -> &Layout {
     layouts.iter().rfind(|layout| layout.first_period <= period).unwrap_or(&layouts[0])
 }
 
+impl MailboxSelector {
+    /// Returns the selector of a hashed mailbox.
+    pub fn from_hash(hash: Digest) -> Self {
+        Self { hash, address: None, is_for_archives: false, is_for_desks: false }
+    }
+}
+
 impl Layout {
     pub fn get_mailbox(&self, selector: &MailboxSelector) -> u32 {
-        if selector.address.as_ref().is_some_and(|address| self.desks.contains(address)) {
+        if selector.is_for_desks
+            || selector.address.as_ref().is_some_and(|address| self.desks.contains(address))
+        {
             return self.get_desk_mailbox();
         }
         let [first, second, third, fourth, ..] = selector.hash.0;

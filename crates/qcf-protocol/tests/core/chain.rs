@@ -102,7 +102,7 @@ fn files_and_messages_grow_by_the_size_of_each_change() {
     }
     // No epoch has its own copy of an address.
     let locate_desk = |epoch| {
-        let layout = test.network.get_table_layout(epoch, 0).unwrap();
+        let layout = test.network.get_table_layout(epoch, 1).unwrap();
         layout.desks.iter().nth(3000 - epoch as usize).unwrap().as_str().as_ptr()
     };
     assert_eq!(locate_desk(1), locate_desk(51));

@@ -38,7 +38,7 @@ fn get_address() -> Address {
 fn create_filled_network(record_count: usize) -> (TestNetwork, VerifiedHead) {
     let (mut test, mut rng) = (TestNetwork::new(7, 3, 1), StdRng::seed_from_u64(2));
     let selector = test.network.select_mailbox(&get_address());
-    let query = MailboxQuery::new(&test.network.get_config().parameters, &selector);
+    let query = MailboxQuery::new(&test.network, &selector);
     let records = (0..record_count).map(|_| Record::create_cover(&G1Bytes([0; 48]), 0, &mut rng));
     test.logs
         .insert(LogId { period: 0, mailbox: query.get_mailbox(0).unwrap() }, records.collect());

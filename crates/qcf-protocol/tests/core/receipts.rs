@@ -59,7 +59,7 @@ fn a_checkpoint_is_fresh_only_for_its_own_nonce_and_covers_every_period() {
     let mut test = TestNetwork::new(4, 3, 1);
     test.time_ms += test.network.get_schedule().period_ms;
     let selector = test.network.select_mailbox(&get_address());
-    let query = MailboxQuery::new(&test.network.get_config().parameters, &selector);
+    let query = MailboxQuery::new(&test.network, &selector);
     let (heads, proof) = test.create_heads(&Nonce([1; 32]), &query);
     let checkpoint = heads.checkpoint.verify(&test.network).unwrap();
     assert_eq!(proof.verify(&Nonce([1; 32]), &checkpoint), Ok(()));

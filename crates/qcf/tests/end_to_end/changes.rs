@@ -130,7 +130,7 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
         run_in_cluster(&cluster, &format!("{propose} --desk tips@news.example")).expect_json(0);
     assert_eq!(run_in_cluster(&cluster, "change inspect proposal.toml").expect_json(0), proposal);
     assert!(proposal["added"][0].as_str().unwrap().starts_with("server 3: successor"));
-    assert_eq!(proposal["added"][2], "from period 1, desk: tips@news.example");
+    assert_eq!(proposal["added"][1], "from period 0, desk: tips@news.example");
 
     assert_eq!(approve_proposal(&cluster, &proposal, &[0, 1])["next_step"], "approve");
     join_reshare(&cluster, 0).expect_error(2, "2 of the 3 approvals");

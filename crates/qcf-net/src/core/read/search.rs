@@ -79,7 +79,6 @@ fn select_log(network: &Network, log: LogId) -> MailboxSelector {
     hash.0[..4].copy_from_slice(
         &log.mailbox.unbounded_shl(32 - u32::from(layout.mailbox_bits)).to_be_bytes(),
     );
-    let address =
-        layout.desks.iter().next().filter(|_| log.mailbox == layout.get_desk_mailbox()).cloned();
-    MailboxSelector { hash, address, is_for_archives: false }
+    let is_for_desks = log.mailbox == layout.get_desk_mailbox();
+    MailboxSelector { is_for_desks, ..MailboxSelector::from_hash(hash) }
 }

@@ -140,7 +140,7 @@ impl Fixture {
             })
         };
         let (network, nonce) = (&self.ledger.network, Nonce([0; 32]));
-        let query = MailboxQuery::new(&network.get_config().parameters, &self.selector);
+        let query = MailboxQuery::new(network, &self.selector);
         let (response, proof) = self.ledger.create_heads(&nonce, &query);
         let checkpoint = response.checkpoint.verify(network).unwrap();
         let heads = verify_heads(network, &checkpoint, &self.selector, response.proofs).unwrap();

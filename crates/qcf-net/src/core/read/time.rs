@@ -34,5 +34,5 @@ impl Operation {
 }
 
 pub(super) fn create_random_selector() -> MailboxSelector {
-    MailboxSelector { hash: Digest(rand::random()), address: None, is_for_archives: false }
+    MailboxSelector::from_hash(Digest(rand::random()))
 }

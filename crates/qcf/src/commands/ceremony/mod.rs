@@ -119,7 +119,7 @@ fn assemble_founding(arguments: AssembleArguments) -> CommandResult {
     let period_ms = u64::from(arguments.period_s) * 1000;
     let mut parameters =
         Parameters::new(mailbox_bits).with_server_mixing(SlotSettings::get_default(period_ms));
-    arguments.parameters.apply(&mut parameters, 0).or_bad_input()?;
+    arguments.parameters.apply(&mut parameters, 0, 0).or_bad_input()?;
     let default_limit =
         mailbox_bits.saturating_add(DEFAULT_SPARE_MAILBOX_BITS).min(MAX_MAILBOX_BITS);
     let founding = Founding {

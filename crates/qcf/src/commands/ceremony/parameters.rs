@@ -12,10 +12,10 @@ pub struct ParameterArguments {
     /// There are 2^BITS mailboxes
     #[arg(long, value_name = "BITS")]
     mailbox_bits: Option<u8>,
-    /// List a public tip desk
+    /// List a public tip desk; its requests go to the desk mailbox once the change applies
     #[arg(long, value_name = "ADDRESS")]
     desk: Vec<Address>,
-    /// Remove a tip desk from the list
+    /// Remove a tip desk: at once if it was listed in this period, and otherwise from the next
     #[arg(long, value_name = "ADDRESS")]
     remove_desk: Vec<Address>,
     /// Let this domain's users register with one DKIM-signed email
@@ -52,8 +52,14 @@ impl ParameterArguments {
         self.mailbox_bits
     }
 
-    /// Edits `parameters`. Mailbox bits and desks change in `first_period` and all later periods.
-    pub fn apply(&self, parameters: &mut Parameters, first_period: u32) -> Result<()> {
+    /// Edits `parameters`. Mailbox bits change from `first_bits_period` on, and desks from
+    /// `first_desk_period` on.
+    pub fn apply(
+        &self,
+        parameters: &mut Parameters,
+        first_bits_period: u32,
+        first_desk_period: u32,
+    ) -> Result<()> {
         for (field, value) in [
             (&mut parameters.slot_s, self.slot_s),
             (&mut parameters.pass_limit_per_s, self.pass_limit_per_s),
@@ -71,25 +77,37 @@ impl ParameterArguments {
             edit_set(&mut intakes, added, removed, Address::as_str)?;
             parameters.intake_addresses.extend(intakes);
         }
-        if self.mailbox_bits.is_some() || !self.desk.is_empty() || !self.remove_desk.is_empty() {
-            self.edit_layouts(parameters, first_period)?;
+        if let Some(mailbox_bits) = self.mailbox_bits {
+            for layout in split_layouts(parameters, first_bits_period) {
+                layout.mailbox_bits = mailbox_bits;
+            }
+        }
+        if !self.desk.is_empty() || !self.remove_desk.is_empty() {
+            self.edit_desks(split_layouts(parameters, first_desk_period))?;
         }
         Ok(())
     }
 
-    fn edit_layouts(&self, parameters: &mut Parameters, first_period: u32) -> Result<()> {
-        let inherited = Layout { first_period, ..parameters.get_layout(first_period).clone() };
-        let layouts = &mut parameters.layouts;
-        let start = layouts.binary_search_by_key(&first_period, |layout| layout.first_period);
-        let start = start.inspect_err(|&index| layouts.insert(index, inherited));
-        for layout in &mut layouts[start.unwrap_or_else(|index| index)..] {
-            layout.mailbox_bits = self.mailbox_bits.unwrap_or(layout.mailbox_bits);
-            let mut desks = layout.desks.iter().cloned().collect();
-            edit_set(&mut desks, &self.desk, &self.remove_desk, Address::as_str)?;
-            layout.desks = desks.into_iter().collect();
+    fn edit_desks(&self, layouts: &mut [Layout]) -> Result<()> {
+        for address in &self.remove_desk {
+            let removals =
+                layouts.iter_mut().filter_map(|it| it.desks.remove(address).then_some(()));
+            ensure!(removals.count() > 0, "cannot remove {}: it is not listed", address.as_str());
         }
+        layouts.iter_mut().for_each(|layout| layout.desks.extend(self.desk.iter().cloned()));
         Ok(())
     }
+}
+
+/// Returns the layouts from `first_period` on, and adds one that starts there if an earlier one covers it.
+fn split_layouts(parameters: &mut Parameters, first_period: u32) -> &mut [Layout] {
+    let inherited = Layout { first_period, ..parameters.get_layout(first_period).clone() };
+    let layouts = &mut parameters.layouts;
+    let start = layouts.partition_point(|layout| layout.first_period < first_period);
+    if start > 0 && layouts.get(start).is_none_or(|layout| layout.first_period > first_period) {
+        layouts.insert(start, inherited);
+    }
+    &mut layouts[start..]
 }
 
 /// Returns one line for each setting and each list entry, so that two lists can be compared.

@@ -46,7 +46,7 @@ pub struct Arguments {
     /// Remove a relay; keep it running until its clients have seen the change
     #[arg(long, value_name = "ADDRESS")]
     remove_relay: Vec<String>,
-    /// The first period with the new mailbox bits and desks [default: the first possible one]
+    /// The first period with the new mailbox bits and desks [default: as early as possible]
     #[arg(long, value_name = "PERIOD")]
     from_period: Option<u32>,
     /// The time from now in which the change must be approved and submitted, 30 days at most
@@ -106,7 +106,8 @@ impl Arguments {
             });
         }
         let first_period = schedule.get_period(network.get_offer_horizon_ms(time_ms)) + 1;
-        self.parameters.apply(&mut parameters, self.from_period.unwrap_or(first_period))?;
+        let [first_bits_period, first_desk_period] = [first_period, 0].map(|period| self.from_period.unwrap_or(period));
+        self.parameters.apply(&mut parameters, first_bits_period, first_desk_period)?;
         if !self.relay.is_empty() || !self.remove_relay.is_empty() {
             if parameters.relays.is_empty() {
                 parameters.relays = network.get_relays().to_vec();

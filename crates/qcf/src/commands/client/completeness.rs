@@ -43,6 +43,7 @@ pub struct CompletenessJson {
 struct CheckJson {
     request_id: Option<Digest>,
     is_notice_archive: bool,
+    is_new_desk: bool,
     state: MailboxState,
     checked_time_ms: Option<u64>,
     due_time_ms: Option<u64>,
@@ -64,6 +65,7 @@ impl CompletenessJson {
         let checks = completeness.mailboxes.iter().map(|status| CheckJson {
             request_id: status.mailbox.get_request_id(),
             is_notice_archive: status.mailbox == Mailbox::NoticeArchive,
+            is_new_desk: matches!(status.mailbox, Mailbox::Desk(_)),
             state: status.state,
             checked_time_ms: status.checked_time_ms,
             due_time_ms: status.due_time_ms,

@@ -201,6 +201,7 @@ fn describe_read(profile: &Profile, read: &MailboxRead) -> String {
             "a decoy of a restore".to_owned()
         }
         Mailbox::Own => "your own mailbox".to_owned(),
+        Mailbox::Desk(_) => "the desk mailbox, since your address is listed".to_owned(),
         Mailbox::NoticeArchive => "the notices of earlier devices".to_owned(),
         Mailbox::Reply(id) => format!("the replies to request {}", format_short_id(&id)),
     };

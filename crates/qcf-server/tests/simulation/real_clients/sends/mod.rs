@@ -1,6 +1,7 @@
 //! The real client sends through real replicas that mix.
 
 mod backups;
+mod desks;
 mod long_notes;
 mod lying_servers;
 mod outages;

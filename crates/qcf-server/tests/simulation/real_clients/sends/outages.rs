@@ -8,8 +8,8 @@ use qcf_testing::{disk::DiskImage, network::Message};
 
 use super::*;
 
-const SLOT_MS: u64 = 1_200_000;
-const HOUR_MS: u64 = 3_600_000;
+pub(super) const SLOT_MS: u64 = 1_200_000;
+pub(super) const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// From the start of the network to the end of period 1.
 const PERIOD_END_MS: u64 = 2 * DEFAULT_PERIOD_MS;
@@ -33,7 +33,7 @@ const STAGES: [Stage; 5] = [
     Stage::Appended,
 ];
 
-fn create_setup() -> Setup {
+pub(super) fn create_setup() -> Setup {
     Setup {
         slot_s: (SLOT_MS / 1000) as u32,
         cover_per_mailbox_per_hour: 24,
@@ -51,7 +51,7 @@ fn set_clocks(cluster: &mut Cluster, elapsed_ms: u64) {
 }
 
 /// Like [`set_clocks`], and waits for a block of that time.
-async fn advance_time(cluster: &mut Cluster, elapsed_ms: u64) {
+pub(super) async fn advance_time(cluster: &mut Cluster, elapsed_ms: u64) {
     set_clocks(cluster, elapsed_ms);
     wait_for_time(cluster, elapsed_ms).await;
 }
@@ -62,7 +62,7 @@ async fn wait_for_time(cluster: &mut Cluster, elapsed_ms: u64) {
 }
 
 /// Skips `duration_ms` while no server has power. Afterwards blocks are committed, but no hop or slice is.
-async fn run_outage(cluster: &mut Cluster, duration_ms: u64) {
+pub(super) async fn run_outage(cluster: &mut Cluster, duration_ms: u64) {
     let elapsed_ms = get_header(cluster).time_ms - START_MS + duration_ms;
     for server in 0..4 {
         cluster.crash_server(server).await;
@@ -83,7 +83,7 @@ async fn run_outage(cluster: &mut Cluster, duration_ms: u64) {
     wait_for_time(cluster, elapsed_ms).await;
 }
 
-async fn finish_batches(cluster: &mut Cluster) {
+pub(super) async fn finish_batches(cluster: &mut Cluster) {
     cluster.peers.lock().conditions.filter = None;
     let is_idle = |cluster: &Cluster| cluster.get_mixing_state().batches.is_empty();
     cluster.wait_until("the batches are finished", 120_000, is_idle).await;
@@ -109,7 +109,7 @@ async fn send_until_stage(cluster: &mut Cluster, slot_end_ms: u64, stage: Stage)
 }
 
 /// Returns the notes of a fetch that is fresh and has no warning.
-async fn fetch_completely(cluster: &mut Cluster, user: &User) -> Vec<String> {
+pub(super) async fn fetch_completely(cluster: &mut Cluster, user: &User) -> Vec<String> {
     let FetchReport { messages, freshness, completeness, .. } = cluster.fetch_inbox(user).await;
     assert!(freshness == Freshness::Fresh && completeness.is_complete(), "{completeness:?}");
     assert!(completeness.get_deadline_ms().is_none_or(|it| Some(it) > completeness.latest_time_ms));
