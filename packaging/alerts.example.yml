@@ -123,6 +123,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A server has signed an invalid proof. mixing.faults in /status names it." }
 
+      - alert: QcfHotMailbox
+        expr: qcf_growth_hot_mailbox_count > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} mailboxes grow three times as fast as the median. qcf status names them; see When a mailbox is hot." }
+
       # A registration lasts five to six periods. Prometheus must retain data for that long.
       - alert: QcfTooFewUsersPerMailbox
         expr: increase(qcf_registrations_total[180d]) / qcf_mailbox_count < 900

@@ -1,6 +1,7 @@
 //! The status of a server, as its admin endpoint shows it.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     sync::{
         Arc,
@@ -11,7 +12,10 @@ use std::{
 
 use qcf_consensus::PeerSender;
 use qcf_mail::outbound::QueueStatistics;
-use qcf_protocol::version::{RELEASE, WIRE_VERSION};
+use qcf_protocol::{
+    mixing::GrowthReport,
+    version::{RELEASE, WIRE_VERSION},
+};
 use serde::Serialize;
 use tokio::net::TcpListener;
 
@@ -44,6 +48,23 @@ struct TipStatus {
     checkpoint_age_ms: i64,
     #[serde(skip_serializing_if = "Option::is_none")]
     mixing: Option<MixingStatus>,
+    growth: GrowthStatus,
+}
+
+#[derive(Serialize)]
+struct GrowthStatus {
+    #[serde(flatten)]
+    report: GrowthReport,
+    /// The hot mailboxes by `mailbox_INDEX`, which gives each a metric.
+    records: BTreeMap<String, u64>,
+}
+
+impl From<GrowthReport> for GrowthStatus {
+    fn from(report: GrowthReport) -> Self {
+        let mailboxes = report.hot_mailboxes.iter();
+        let records = mailboxes.map(|it| (format!("mailbox_{}", it.mailbox), it.record_count));
+        Self { records: records.collect(), report }
+    }
 }
 
 /// Serves until the future is dropped.
@@ -81,5 +102,6 @@ fn describe_tip(replica: &ReplicaHandle, tip: &Tip) -> TipStatus {
         mailbox_count: 1 << config.parameters.get_layout(period).mailbox_bits,
         checkpoint_age_ms: local_ms as i64 - agreed_ms as i64,
         mixing: replica.get_mixing_status(tip),
+        growth: replica.get_growth_report().into(),
     }
 }

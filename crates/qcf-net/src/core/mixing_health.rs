@@ -10,7 +10,8 @@ use futures::future::join_all;
 use qcf_protocol::{
     Request, ServerIndex,
     mixing::{
-        BatchProgress, MixingReport, MixingRequest, MixingResponse, ProofKind, get_threshold,
+        BatchProgress, GrowthReport, HotMailbox, MixingReport, MixingRequest, MixingResponse,
+        ProofKind, get_threshold,
     },
 };
 use serde::Serialize;
@@ -31,6 +32,8 @@ pub struct MixingHealth {
     pub faulty_servers: Vec<FaultyServer>,
     /// The servers that report an invalid proof of any other server. They may lie, so it is not named.
     pub unconfirmed_reporters: Vec<ServerIndex>,
+    /// It names a mailbox only if most servers do.
+    pub growth: GrowthReport,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -120,6 +123,28 @@ fn merge_reports(
         batches: batches.collect(),
         faulty_servers,
         unconfirmed_reporters: unconfirmed_reporters.into_iter().collect(),
+        growth: merge_growth(&Vec::from_iter(reports.iter().map(|(_, report)| &report.growth)))?,
+    })
+}
+
+fn merge_growth(reports: &[&GrowthReport]) -> Option<GrowthReport> {
+    let index_counts = |report: &&GrowthReport| -> BTreeMap<_, _> {
+        report.hot_mailboxes.iter().map(|it| (it.mailbox, it.record_count)).collect()
+    };
+    let counts = Vec::from_iter(reports.iter().map(index_counts));
+    let merge_mailbox = |&mailbox: &u32| {
+        let record_count = find_median(counts.iter().map(|it| it.get(&mailbox).copied()))?;
+        Some(HotMailbox { mailbox, record_count })
+    };
+    let mailboxes = BTreeSet::from_iter(counts.iter().flat_map(BTreeMap::keys));
+    let mut hot_mailboxes = Vec::from_iter(mailboxes.into_iter().filter_map(merge_mailbox));
+    hot_mailboxes.sort_by_key(|it| std::cmp::Reverse(it.record_count));
+    let hot_mailbox_count = find_median(reports.iter().map(|it| Some(it.hot_mailbox_count)))?;
+    Some(GrowthReport {
+        window_ms: find_median(reports.iter().map(|it| Some(it.window_ms)))?,
+        median_record_count: find_median(reports.iter().map(|it| Some(it.median_record_count)))?,
+        hot_mailbox_count: hot_mailbox_count.max(hot_mailboxes.len() as u32),
+        hot_mailboxes,
     })
 }
 
@@ -156,7 +181,14 @@ mod tests {
     #[test]
     fn thirteen_liars_frame_no_server_and_neither_invent_nor_hide_nor_alter_a_batch() {
         let get_id = |slot| BatchId { slot, index: 0 };
+        let create_growth = |mailbox, record_count| GrowthReport {
+            window_ms: record_count,
+            median_record_count: record_count / 3,
+            hot_mailbox_count: mailbox,
+            hot_mailboxes: vec![HotMailbox { mailbox, record_count }],
+        };
         let honest = MixingReport {
+            growth: create_growth(1, 300),
             batches: vec![(get_id(1), PROGRESS)],
             key_age_ms: Some(5),
             faults: vec![(0, ProofKind::Hop)],
@@ -164,7 +196,12 @@ mod tests {
         let altered = BatchProgress { age_ms: u64::MAX, hop_count: 0, ..PROGRESS };
         for batches in [vec![], vec![(get_id(1), altered)], vec![(get_id(2), PROGRESS); 40]] {
             let faults = [(20, ProofKind::Hop), (20, ProofKind::Share), (0, ProofKind::Dealing)];
-            let lie = MixingReport { batches, key_age_ms: Some(99), faults: faults.repeat(40) };
+            let lie = MixingReport {
+                batches,
+                key_age_ms: Some(99),
+                faults: faults.repeat(40),
+                growth: create_growth(7, u64::MAX),
+            };
             let get_report = |index| (index, if index < 13 { lie.clone() } else { honest.clone() });
             let reports = Vec::from_iter((0..27).map(get_report));
             let expected = MixingHealth {
@@ -177,6 +214,7 @@ mod tests {
                     proof: ProofKind::Hop,
                 }],
                 unconfirmed_reporters: (0..13).collect(),
+                growth: create_growth(1, 300),
             };
             assert_eq!(merge_reports(&reports, 40), Some(expected));
             assert_eq!(merge_reports(&reports[..26], 40), None);

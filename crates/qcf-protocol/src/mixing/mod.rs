@@ -28,7 +28,7 @@ pub use message::{
 };
 pub use qcf_mixnet::SealingSecret;
 pub use receipt::{ManifestProof, OpenedEnvelope};
-pub use report::{BatchProgress, BatchStage, MixingReport, ProofKind};
+pub use report::{BatchProgress, BatchStage, GrowthReport, HotMailbox, MixingReport, ProofKind};
 pub use sent_submission::{ManifestMatch, SentSubmission};
 pub use slot::{BatchId, MixingSlot, compute_cover_count};
 pub use state::{KeyAnnouncement, MixingProof, MixingView, VerifiedMixingView};

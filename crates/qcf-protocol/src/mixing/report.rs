@@ -14,6 +14,25 @@ pub struct MixingReport {
     pub key_age_ms: Option<u64>,
     /// The servers whose signature on an invalid proof this one has seen since it started.
     pub faults: Vec<(ServerIndex, ProofKind)>,
+    pub growth: GrowthReport,
+}
+
+/// How the hashed mailboxes have grown recently.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct GrowthReport {
+    /// The agreed time that the counts cover: 60 to 70 minutes, less after a start and more after an outage.
+    pub window_ms: u64,
+    pub median_record_count: u64,
+    /// The mailboxes with three times the median or more, beyond what chance explains.
+    pub hot_mailbox_count: u32,
+    /// The fastest of those, fastest first.
+    pub hot_mailboxes: Vec<HotMailbox>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct HotMailbox {
+    pub mailbox: u32,
+    pub record_count: u64,
 }
 
 /// A later state of one attempt is greater.

@@ -16,6 +16,7 @@ use super::{
     State, Status,
     consensus::candidate::Candidate,
     freshness::attester::AttestationReply,
+    growth::GrowthMonitor,
     mixing::{BlobStore, FaultLog},
     pending::{mempool::OutcomeReply, nonces::NonceReply},
     status::StatusTimer,
@@ -44,6 +45,7 @@ pub struct ReplicaHandle {
     pub(super) store: Arc<Store>,
     pub(super) blobs: Arc<BlobStore>,
     pub(super) mixing_faults: Arc<parking_lot::Mutex<FaultLog>>,
+    pub(super) growth: Arc<parking_lot::Mutex<GrowthMonitor>>,
     /// Ends the process after a read has failed other than by damage. It is full only if it holds
     /// such an error already.
     pub(super) storage_errors: mpsc::Sender<qcf_store::Error>,

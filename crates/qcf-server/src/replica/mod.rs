@@ -9,6 +9,7 @@
 
 mod consensus;
 mod freshness;
+mod growth;
 mod handle;
 mod membership;
 mod mixing;
@@ -278,6 +279,7 @@ impl<E: Runtime> Replica<E> {
                 store: disk.store.clone(),
                 blobs: Arc::new(BlobStore::new(&data_directory)),
                 mixing_faults: Arc::default(),
+                growth: Arc::default(),
                 storage_errors,
                 round_trip: timeouts.round_trip,
             },
@@ -328,8 +330,12 @@ impl<E: Runtime> Replica<E> {
         replica.update_unfinished_epoch()?;
         replica.erase_keys_if_removed();
         replica.reload_keys_if_missing();
-        let committer =
-            Committer { disk: replica.disk.clone(), keys: replica.keys.clone(), tip: tip_sender };
+        let committer = Committer {
+            disk: replica.disk.clone(),
+            keys: replica.keys.clone(),
+            tip: tip_sender,
+            growth: replica.handle.growth.clone(),
+        };
         let task = replica
             .context
             .child("committer")

@@ -1,7 +1,7 @@
-//! The part of `qcf status` about mixing by the servers.
+//! The part of `qcf status` about mixing by the servers, and about the growth of the mailboxes.
 
 use qcf_client::core::{BatchHealth, MixingHealth, ServerHealth};
-use qcf_protocol::mixing::{BatchStage, get_threshold};
+use qcf_protocol::mixing::{BatchStage, GrowthReport, get_threshold};
 
 use crate::terminal::format_table;
 
@@ -35,7 +35,27 @@ pub fn describe_mixing(mixing: Option<&MixingHealth>, servers: &[ServerHealth]) 
             indexes.join(", ")
         );
     }
-    text
+    text + "\n\n" + &describe_growth(&mixing.growth)
+}
+
+fn describe_growth(growth: &GrowthReport) -> String {
+    let summary = format!(
+        "In the last {} minutes, the median mailbox got {} records.",
+        growth.window_ms / 60_000,
+        growth.median_record_count
+    );
+    if growth.hot_mailboxes.is_empty() {
+        return format!("{summary} No mailbox is hot.");
+    }
+    let heading = ["HOT MAILBOX", "RECORDS"].map(String::from).into();
+    let rows = (growth.hot_mailboxes.iter())
+        .map(|it| vec![it.mailbox.to_string(), it.record_count.to_string()]);
+    format!(
+        "{}\n\n{summary} Mailboxes with three times as many or more: {}.\n\
+         Every user of one downloads all of it. See \"When a mailbox is hot\" in docs/operations.md.",
+        format_table(&Vec::from_iter([heading].into_iter().chain(rows))),
+        growth.hot_mailbox_count
+    )
 }
 
 fn format_row(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qcf_protocol::{
     ServerIndex,
-    mixing::{BatchProgress, BatchStage, MixingReport, ProofKind},
+    mixing::{BatchProgress, BatchStage, GrowthReport, MixingReport, ProofKind},
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,10 @@ pub struct FaultStatus {
 }
 
 impl ReplicaHandle {
+    pub fn get_growth_report(&self) -> GrowthReport {
+        self.growth.lock().get_report()
+    }
+
     /// Returns `None` unless the servers mix.
     pub fn get_mixing_status(&self, tip: &Tip) -> Option<MixingStatus> {
         let (status, report) = (tip.get_mixing_status()?, self.create_mixing_report(tip)?);
@@ -94,6 +98,7 @@ impl ReplicaHandle {
             batches: batches.collect(),
             key_age_ms: mixing.keys.get_latest_key().map(|key| time_ms - key.activation_ms),
             faults: self.mixing_faults.lock().list_faults(&tip.network),
+            growth: self.get_growth_report(),
         })
     }
 }

@@ -35,6 +35,7 @@ pub struct Committer {
     pub disk: Disk,
     pub keys: Arc<dyn KeySource>,
     pub tip: watch::Sender<Option<Arc<Tip>>>,
+    pub(in crate::replica) growth: Arc<parking_lot::Mutex<crate::replica::growth::GrowthMonitor>>,
 }
 
 impl Committer {
@@ -78,6 +79,7 @@ impl Committer {
             for (reply, proof) in nonce_proofs {
                 let _ = reply.send((tip.clone(), proof));
             }
+            self.growth.lock().record_ledger(&tip.ledger);
             if is_urgent {
                 OptionFuture::from(snapshot.take()).await.transpose()?;
                 self.start_snapshot(&context, tip.clone(), checksum).await?;
@@ -141,7 +143,8 @@ mod tests {
         let (directory, mut fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
         let (disk, _) = Disk::open(directory.path(), fixture.test.network.clone()).unwrap();
         let keys = Arc::new(KeyDirectory::create(&directory.path().join("keys")).unwrap());
-        let committer = Committer { disk, keys, tip: watch::channel(None).0 };
+        let committer =
+            Committer { disk, keys, tip: watch::channel(None).0, growth: Arc::default() };
         let submissions = fixture.create_submissions(MAX_BLOCK_RECORD_COUNT);
         deterministic::Runner::default().start(|context| async move {
             let (commits, receiver) = mpsc::channel(1);

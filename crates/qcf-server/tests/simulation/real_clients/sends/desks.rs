@@ -1,5 +1,7 @@
 //! A hot address is listed as a desk, with the default periods and slots.
 
+use std::time::Duration;
+
 use qcf_client::{FetchReport, Mailbox};
 use qcf_protocol::testing::START_MS;
 
@@ -68,6 +70,18 @@ async fn expect_notes(
     assert_eq!(notes, expected);
 }
 
+/// Returns the hot mailboxes that `qcf status` would show.
+async fn list_hot_mailboxes(cluster: &mut Cluster) -> Vec<u32> {
+    cluster.run_for(3000).await;
+    let (user, timeout) = (cluster.create_user(), Duration::from_secs(10));
+    let check_mixing = async {
+        let health = user.get_core().check_health(timeout).await;
+        user.get_core().check_mixing(&health, timeout).await
+    };
+    let growth = cluster.run_client(TIMEOUT_MS, check_mixing).await.unwrap().growth;
+    growth.hot_mailboxes.iter().map(|it| it.mailbox).collect()
+}
+
 #[test]
 fn the_neighbors_of_a_hot_address_recover_one_slot_after_its_listing_and_it_loses_nothing() {
     create_setup().run(async |cluster| {
@@ -76,6 +90,7 @@ fn the_neighbors_of_a_hot_address_recover_one_slot_after_its_listing_and_it_lose
         advance_time(cluster, START_TIME_MS).await;
         cluster.fetch_inbox(&neighbor).await;
         let (mut sent_notes, mut fetched_notes, mut counts) = (Vec::new(), Vec::new(), Vec::new());
+        let hot_mailbox = cluster.network.select_request_log(0, &get_address()).mailbox;
         for slot_index in 0..3 {
             // A new sender knows only the first epoch.
             let sender = cluster.create_user();
@@ -89,7 +104,12 @@ fn the_neighbors_of_a_hot_address_recover_one_slot_after_its_listing_and_it_lose
             counts.push(count_own_records(&cluster.fetch_inbox(&neighbor).await));
             fetched_notes.extend(fetch_completely(cluster, &online).await);
             assert_eq!(fetched_notes.len(), sent_notes.len());
+            if slot_index == 1 {
+                assert_eq!(list_hot_mailboxes(cluster).await, [hot_mailbox]);
+            }
         }
+        advance_time(cluster, START_TIME_MS + SLOT_MS + 2 * HOUR_MS).await;
+        assert!(list_hot_mailboxes(cluster).await.is_empty());
         println!("the neighbor's records in each slot: {counts:?}");
         // The rest is cover, which is below 30 in all but one batch in 10^11.
         for (count, hot_count) in counts.into_iter().zip([HOT_SEND_COUNT, HOT_SEND_COUNT / 2, 0]) {
