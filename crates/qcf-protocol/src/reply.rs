@@ -82,7 +82,7 @@ impl MailboxPrefix {
     pub fn to_selector(self) -> MailboxSelector {
         let mut hash = Digest([0; 32]);
         hash.0[..2].copy_from_slice(&(self.0 << (16 - MAX_MAILBOX_BITS)).to_be_bytes());
-        MailboxSelector { hash, address: None, is_for_archives: false }
+        MailboxSelector::from_hash(hash)
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Clients {
     pub skipped_ms: u64,
     /// Submitted until its epoch starts.
     pub change: Option<Change>,
+    /// Stops the records that these clients send by themselves, for a test that counts those of a mailbox.
+    pub is_sending_paused: bool,
     /// Released at the end of each slot.
     pub bulk_records_per_s: u64,
     /// Every record that was sent.
@@ -81,7 +83,9 @@ impl Cluster {
             return;
         }
         self.clients.next_send_ms = now_ms + SEND_INTERVAL_MS;
-        self.send_record();
+        if !self.clients.is_sending_paused {
+            self.send_record();
+        }
         if self.rng.random_ratio(1, 2) {
             let recent =
                 &self.clients.submissions[self.clients.submissions.len().saturating_sub(40)..];

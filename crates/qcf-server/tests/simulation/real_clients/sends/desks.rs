@@ -87,6 +87,7 @@ fn the_neighbors_of_a_hot_address_recover_one_slot_after_its_listing_and_it_lose
     create_setup().run(async |cluster| {
         let (online, offline) = (create_recipient(cluster).await, create_recipient(cluster).await);
         let neighbor = create_neighbor(cluster).await;
+        cluster.clients.is_sending_paused = true;
         advance_time(cluster, START_TIME_MS).await;
         cluster.fetch_inbox(&neighbor).await;
         let (mut sent_notes, mut fetched_notes, mut counts) = (Vec::new(), Vec::new(), Vec::new());
@@ -111,7 +112,7 @@ fn the_neighbors_of_a_hot_address_recover_one_slot_after_its_listing_and_it_lose
         advance_time(cluster, START_TIME_MS + SLOT_MS + 2 * HOUR_MS).await;
         assert!(list_hot_mailboxes(cluster).await.is_empty());
         println!("the neighbor's records in each slot: {counts:?}");
-        // The rest is cover, which is below 30 in all but one batch in 10^11.
+        // The rest is cover.
         for (count, hot_count) in counts.into_iter().zip([HOT_SEND_COUNT, HOT_SEND_COUNT / 2, 0]) {
             assert!((hot_count..hot_count + 30).contains(&count), "{count} records");
         }
