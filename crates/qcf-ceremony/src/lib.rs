@@ -39,3 +39,4 @@ pub use key_directory::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
 pub use message::Message;
 pub use message::Step;
 pub use progress::{Fault, Progress};
+pub use usability::estimate_desk_limit;

@@ -16,6 +16,25 @@ const HANDOVER_BYTES_PER_MEMBER: usize = 512;
 /// The other fields of a handover, with slack for longer descriptors and for layouts without desks.
 const HANDOVER_FIXED_BYTES: usize = 1024;
 
+/// A descriptor with a name of 20 characters and three addresses of 30, rounded up.
+const TYPICAL_DESCRIPTOR_BYTES: usize = 200;
+/// An address of 27 characters, with its length.
+const TYPICAL_DESK_BYTES: usize = 31;
+/// The settings, relays, intakes and DKIM domains.
+const TYPICAL_OTHER_PARAMETER_BYTES: usize = 4096;
+
+/// Returns how many desks of a typical length fit in all layouts together.
+pub fn estimate_desk_limit(server_count: usize) -> usize {
+    let room = compute_parameter_room(std::iter::repeat_n(TYPICAL_DESCRIPTOR_BYTES, server_count));
+    room.saturating_sub(TYPICAL_OTHER_PARAMETER_BYTES) / TYPICAL_DESK_BYTES
+}
+
+/// Returns the bytes that a handover to members with `descriptor_sizes` leaves to the parameters.
+fn compute_parameter_room(descriptor_sizes: impl Iterator<Item = usize>) -> usize {
+    let member_sizes = descriptor_sizes.map(|size| HANDOVER_BYTES_PER_MEMBER + 2 * size);
+    MAX_CHANGE_SIZE.saturating_sub(HANDOVER_FIXED_BYTES + member_sizes.sum::<usize>())
+}
+
 /// Checks what an edited file can hold and no option writes. `latest_period` is the last in which the
 /// parameters can start to apply. What a proposal keeps of the `current` parameters is not checked.
 pub(crate) fn check_layouts_and_domains(
@@ -71,11 +90,8 @@ pub(crate) fn check_handover_room<'a>(
         let layouts = parameters.layouts.iter().filter(|it| it.desks.is_empty() != has_desks);
         layouts.map(|layout| codec::encode(layout).len()).sum()
     };
-    let measure_member = |member| HANDOVER_BYTES_PER_MEMBER + 2 * codec::encode(member).len();
-    let handover_size =
-        HANDOVER_FIXED_BYTES + members.into_iter().map(measure_member).sum::<usize>();
     let size = codec::encode(parameters).len() - measure_layouts(parameters, false);
-    let limit = MAX_CHANGE_SIZE.saturating_sub(handover_size);
+    let limit = compute_parameter_room(members.into_iter().map(|it| codec::encode(it).len()));
     let adds_desks = |current| measure_layouts(parameters, true) > measure_layouts(current, true);
     if size > limit && current.is_none_or(adds_desks) {
         return Err(Error::Invalid(format!(
@@ -84,4 +100,34 @@ pub(crate) fn check_handover_room<'a>(
         )));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::{Address, constants::MAX_LAYOUT_COUNT, testing::TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn the_estimated_desks_fit_beside_40_servers_and_1000_fit_in_every_layout() {
+        let network = TestNetwork::new(4, 0, 1).network;
+        let address = format!("{:025}:7400", 0);
+        let descriptor = Descriptor {
+            name: "n".repeat(20),
+            peer_address: address.clone(),
+            gateway_address: address.clone(),
+            ceremony_address: address,
+            ..network.get_config().roster.members[0].descriptor.clone()
+        };
+        let has_room = |desk_count: usize, layout_count: usize| {
+            let create_desk = |index| Address::parse(&format!("{index:014}@news.example")).unwrap();
+            let desks = (0..desk_count).map(create_desk).collect();
+            let layouts = vec![Layout { first_period: 0, mailbox_bits: 13, desks }; layout_count];
+            let parameters = Parameters { layouts, ..Parameters::new(13) };
+            check_handover_room(&parameters, None, [&descriptor; 40]).is_ok()
+        };
+        let limit = estimate_desk_limit(40);
+        assert!(has_room(limit, 1) && has_room(limit / 2, 2) && !has_room(limit + 200, 1));
+        assert!(has_room(1000, MAX_LAYOUT_COUNT));
+    }
 }

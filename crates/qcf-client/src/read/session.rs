@@ -109,7 +109,9 @@ impl Client {
     /// Downloads the targets of `plan` until `deadline`, and sends the result to `updates` last.
     pub(super) async fn run_session(
         &self,
-        ReadPlan { selection, first_mailbox, mut targets, allowance, first_operation, rows, .. }: ReadPlan,
+        ReadPlan {
+            selection, first_mailbox, mut targets, allowance, first_operation, rows, ..
+        }: ReadPlan,
         deadline: Instant,
         admission: &Admission,
         updates: &mpsc::UnboundedSender<Update>,

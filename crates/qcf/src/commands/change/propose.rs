@@ -106,7 +106,8 @@ impl Arguments {
             });
         }
         let first_period = schedule.get_period(network.get_offer_horizon_ms(time_ms)) + 1;
-        let [first_bits_period, first_desk_period] = [first_period, 0].map(|period| self.from_period.unwrap_or(period));
+        let [first_bits_period, first_desk_period] =
+            [first_period, 0].map(|period| self.from_period.unwrap_or(period));
         self.parameters.apply(&mut parameters, first_bits_period, first_desk_period)?;
         if !self.relay.is_empty() || !self.remove_relay.is_empty() {
             if parameters.relays.is_empty() {

@@ -107,15 +107,34 @@ pub fn run(arguments: Arguments) -> CommandResult {
     }
     let estimates: Vec<_> =
         compared_bits.into_iter().map(|bits| estimate_costs(&arguments, bits)).collect();
+    let max_desks = qcf_ceremony::estimate_desk_limit(arguments.servers.into());
     let text = format!(
         "{}\n\n\
          Pairs are p50 / p99 over phones. These figures come from a model, not a measurement.\n\
          For {} users, mailbox_bits defaults to {default_bits}. Every further bit halves the \
-         anonymity set,\nwhich should be {MIN_USERS_PER_MAILBOX} users or more.",
+         anonymity set,\nwhich should be {MIN_USERS_PER_MAILBOX} users or more.\n{}",
         format_estimates(&estimates),
-        arguments.users
+        arguments.users,
+        describe_desk_limit(arguments.desks as usize, max_desks)
     );
-    Ok(Report::new(json!({ "default_mailbox_bits": default_bits, "estimates": estimates }), text))
+    let json = json!({ "default_mailbox_bits": default_bits, "max_desks": max_desks, "estimates": estimates });
+    Ok(Report::new(json, text))
+}
+
+/// A change of `mailbox_bits` adds a layout, which copies the desks.
+fn describe_desk_limit(desk_count: usize, max_count: usize) -> String {
+    let verdict = match desk_count {
+        _ if desk_count > max_count => format!("\n{desk_count} desks do not fit."),
+        _ if desk_count > max_count / 2 => {
+            format!("\nWith {desk_count} desks, mailbox_bits cannot change.")
+        }
+        _ => String::new(),
+    };
+    format!(
+        "The configuration has room for about {max_count} desks, and for {} while mailbox_bits \
+         changes.{verdict}",
+        max_count / 2
+    )
 }
 
 impl Arguments {
@@ -162,6 +181,8 @@ fn format_estimates(estimates: &[Estimate]) -> String {
         format_row("Peak egress of all relays", |estimate| {
             format!("{:.1} Gbit/s", estimate.relay_egress_bits_per_s as f64 / 1e9)
         }),
+        format_row("A desk's download", |it| DecimalBytes(it.desk_download_bytes).to_string()),
+        format_row("Peak egress to all desks", |it| format_rate(it.desk_egress_bits_per_s)),
     ])
 }
 

@@ -64,6 +64,10 @@ pub struct Estimate {
     /// With 2 cores each.
     pub relay_count: u64,
     pub relay_egress_bits_per_s: u64,
+    /// What one desk downloads and decrypts after the time offline. 0 without desks.
+    pub desk_download_bytes: u64,
+    /// At the peak, while each desk keeps one device online. The other egress figures omit it.
+    pub desk_egress_bits_per_s: u64,
 }
 
 /// Percentiles over phones, which are uniform over mailboxes.
@@ -98,6 +102,11 @@ pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
     let stored_count = mean.get_rows_per_s() * retention_s * (1.0 + MANIFEST_RECORDS_PER_ROW)
         + peak.envelopes_per_s * envelope_retention_s * STORED_ENVELOPE_RECORD_COUNT;
 
+    let desk_records_per_s =
+        compute_desk_send_rate(inputs) + peak.cover_rows_per_s / f64::from(mailbox_count);
+    let desk_download_bytes = compute_download_bytes(desk_records_per_s * inputs.offline_s);
+    let desk_bytes_per_s = f64::from(inputs.desks) * desk_records_per_s * RECORD_SIZE as f64;
+
     Estimate {
         mailbox_bits,
         mailboxes: mailbox_count,
@@ -115,7 +124,21 @@ pub fn estimate_costs(inputs: &Arguments, mailbox_bits: u8) -> Estimate {
         mixing_cores_per_server: peak.get_core_count(),
         relay_count: MIN_RELAY_COUNT.max((cost_bytes_per_s / RELAY_BYTES_PER_S).ceil() as u64),
         relay_egress_bits_per_s: (read_bytes_per_s * 8.0) as u64,
+        desk_download_bytes: if inputs.desks == 0 { 0 } else { desk_download_bytes as u64 },
+        desk_egress_bits_per_s: (desk_bytes_per_s * 8.0) as u64,
     }
+}
+
+/// Returns the requests a second to all desks at the peak.
+fn compute_desk_send_rate(inputs: &Arguments) -> f64 {
+    let reporter_count = inputs.get_reporter_count();
+    let desk_fraction = compute_harmonic_sum(inputs.desks.min(reporter_count))
+        / compute_harmonic_sum(reporter_count.max(1));
+    inputs.send_rate * REPORTER_FRACTION * desk_fraction
+}
+
+fn compute_harmonic_sum(count: u32) -> f64 {
+    (1..=count).map(|rank| 1.0 / f64::from(rank)).sum()
 }
 
 /// Returns the expected number of new records in each sampled mailbox, in ascending order.
@@ -128,7 +151,7 @@ fn sample_backlogs(inputs: &Arguments, mailbox_count: usize) -> Vec<f64> {
     let cover_count = load.cover_rows_per_s * inputs.offline_s;
     let uniform_backlog =
         (send_count - reporter_sends + reply_count + cover_count) / mailbox_count as f64;
-    let harmonic_sum: f64 = (1..=reporter_count).map(|rank| 1.0 / f64::from(rank)).sum();
+    let harmonic_sum = compute_harmonic_sum(reporter_count);
 
     let draw_count = MIN_SAMPLE_COUNT.div_ceil(mailbox_count).min(MAX_DRAW_COUNT);
     let mut backlogs = vec![uniform_backlog; draw_count * mailbox_count];
@@ -204,6 +227,20 @@ mod tests {
         let answered = estimate_costs(&parse_inputs("--desks 300 --replies-per-request 1"), 11);
         // 1.8 million replies in 2,048 mailboxes, and 27 more batches with 8 cover records for each, at 2 ms.
         assert!((answered.phone_cpu_ms.p50 - listed.phone_cpu_ms.p50).abs_diff(1758 + 432) <= 1);
+    }
+
+    /// Of 1,800,000 requests, the one reporter gets half, and the first of two a third.
+    #[test]
+    fn the_desk_mailbox_has_the_requests_to_the_listed_reporters() {
+        for (options, expected_count) in [("1 --desks 5", 900_000.0), ("2 --desks 1", 600_000.0)] {
+            let inputs = parse_inputs(&format!("--cover-per-hour 0 --reporters {options}"));
+            let estimate = estimate_costs(&inputs, 11);
+            let expected_bytes = compute_download_bytes(expected_count) as u64;
+            assert!(estimate.desk_download_bytes.abs_diff(expected_bytes) <= 1, "{estimate:?}");
+            let expected_bits = f64::from(inputs.desks) * expected_count / 3600.0 * 328.0 * 8.0;
+            assert!(estimate.desk_egress_bits_per_s.abs_diff(expected_bits as u64) <= 1);
+        }
+        assert_eq!(estimate_costs(&parse_inputs(""), 11).desk_download_bytes, 0);
     }
 
     #[test]
