@@ -3,7 +3,7 @@
 use std::{path::Path, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use qcf::{cluster::Program, progress::Progress};
+use qcf::{cluster::Program, outcome::Exit, progress::Progress};
 use qcf_client::{Core, Timing};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{Address, LogId, Network, Parameters, Plaintext, Record, RecordKind};
@@ -23,8 +23,10 @@ use crate::{
 const DESK_ADDRESS: &str = "tips@news.example";
 const PROFILE_NAME: &str = "desk";
 const NOTE_SIZE: usize = 120;
-/// More would not fit in one fetch.
-const MAX_RECORD_COUNT: u64 = 700_000;
+/// Each server holds them in memory at its start: 1.3 GB.
+const MAX_RECORD_COUNT: u64 = 4_000_000;
+/// A fetch downloads this many records at least, on a disk with 1 GiB free.
+const MIN_FETCH_RECORD_COUNT: u64 = 700_000;
 
 /// The content of the desk's mailbox. The defaults are those of the busiest desk after a peak hour.
 #[derive(Clone, Copy, Serialize, Deserialize, clap::Args)]
@@ -76,9 +78,11 @@ impl DeskBacklog {
         position * self.request_count % self.record_count < self.request_count
     }
 
-    fn check_output(self, output: &FetchOutput) -> Result<()> {
-        ensure!(output.freshness == FetchOutcome::Fresh, "the fetch is {:?}", output.freshness);
-        let requests = output.messages.iter().filter(|message| message.kind == "request");
+    fn check_outputs(self, outputs: &[FetchOutput]) -> Result<()> {
+        let freshness = outputs.last().map(|output| output.freshness);
+        ensure!(freshness == Some(FetchOutcome::Fresh), "the last fetch is {freshness:?}");
+        let messages = outputs.iter().flat_map(|output| &output.messages);
+        let requests = messages.filter(|message| message.kind == "request");
         let positions = (0..self.record_count).filter(|position| self.has_request(*position));
         ensure!(
             requests.clone().map(|request| request.note.clone()).eq(positions.map(format_note)),
@@ -128,7 +132,7 @@ pub fn measure_desk_fetches(
     Ok(all_series)
 }
 
-/// Returns the milliseconds from the start of the process to its exit.
+/// Repeats a stale fetch. Returns the milliseconds from the start of each process to its exit, in all.
 fn time_fetch(
     cluster: &TemporaryCluster,
     executable: &Path,
@@ -141,11 +145,21 @@ fn time_fetch(
     let qcf = Program::new("taskset", &["--cpu-list", &cores, &executable.to_string_lossy()]);
     let network_file = cluster.cluster.get_layout().get_network_file();
     let mut command = build_client_command(&qcf, &["fetch"], &network_file, profile.path());
-    let start = Instant::now();
-    let status = command.stdout(output_file.reopen()?).status().context("cannot run taskset")?;
-    let wait_ms = start.elapsed().as_millis() as u64;
-    ensure!(status.success(), "{command:?} ended with {status}");
-    backlog.check_output(&serde_json::from_slice(&std::fs::read(output_file)?)?)?;
+    let (mut wait_ms, mut outputs) = (0, Vec::new());
+    for _ in 0..backlog.record_count.div_ceil(MIN_FETCH_RECORD_COUNT) {
+        command.stdout(std::fs::File::create(&output_file)?);
+        let start = Instant::now();
+        let status = command.status().context("cannot run taskset")?;
+        wait_ms += start.elapsed().as_millis() as u64;
+        let is_stale = status.code() == Some(Exit::Stale as i32);
+        ensure!(status.success() || is_stale, "{command:?} ended with {status}");
+        outputs.push(serde_json::from_slice(&std::fs::read(&output_file)?)?);
+        if !is_stale {
+            break;
+        }
+        eprintln!("{} was stale after {wait_ms} ms, and runs again", executable.display());
+    }
+    backlog.check_outputs(&outputs)?;
     Ok(wait_ms)
 }
 
