@@ -18,8 +18,8 @@ use crate::profile::Entry;
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 /// The updates of one transaction: 5 MB of pages.
 const MAX_COMMIT_UPDATE_COUNT: usize = 512;
-/// The updates that may wait for the disk, which is more than one allowance has pages. Further pages
-/// are dropped, and their download is stale.
+/// The updates that may wait for the disk, or those of a larger allowance. Further pages are dropped, and
+/// their download is stale.
 const MAX_PENDING_UPDATE_COUNT: usize = 32 * 1024;
 /// On a full disk, a transaction dequeues about this many records, because the rollback journal
 /// takes as much space as the deleted pages.
@@ -76,7 +76,12 @@ impl CommitPlanner {
 
     pub fn add_update(&mut self, update: Update, now: Instant) {
         match update {
-            Update::Page(..) if self.pending_updates.len() >= MAX_PENDING_UPDATE_COUNT => return,
+            Update::Page(_, allowance)
+                if self.pending_updates.len()
+                    >= MAX_PENDING_UPDATE_COUNT.max(allowance.count_max_updates()) =>
+            {
+                return;
+            }
             Update::Finish(..) => self.finish_end_index = self.get_end_index() + 1,
             _ => {}
         }

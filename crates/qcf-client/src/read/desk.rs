@@ -13,6 +13,14 @@ use crate::profile::{Identity, SnapshotRows, StorageResult, Transaction};
 pub(super) const DORMANT_DUE_TIME_MS: u64 = u64::MAX;
 
 impl SnapshotRows {
+    /// Returns whether the operators list the registered address, which is public.
+    pub(super) fn is_desk(&self, network: &Network) -> bool {
+        let mut layouts = network.get_config().parameters.layouts.iter();
+        self.identity
+            .as_ref()
+            .is_some_and(|identity| layouts.any(|it| it.desks.contains(&identity.address)))
+    }
+
     /// Returns the subscriptions to the desk mailbox that need a read under `network`, which may be later
     /// than the stored one.
     pub(super) fn list_desk_subscriptions(&self, network: &Network) -> Vec<Subscription> {
@@ -76,4 +84,29 @@ fn derive_subscriptions(
     };
     let windows = network.list_listing_windows(&identity.address);
     windows.into_iter().filter_map(derive_subscription).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{
+        profile::Snapshot,
+        tests::{
+            simulation::Simulation,
+            user::{User, get_ada, get_bob},
+        },
+    };
+
+    #[test]
+    fn only_a_listed_address_may_download_three_days_of_the_desk_mailbox_at_once() {
+        let simulation = Simulation::new(4);
+        simulation.change_parameters(|parameters| parameters.layouts[0].desks.insert(get_ada()));
+        let record_counts = [get_ada(), get_bob()].map(|address| {
+            let user = User::register(&simulation, &address);
+            let snapshot =
+                Snapshot { max_file_size: 1 << 40, ..user.get_profile().get_snapshot().unwrap() };
+            let is_desk = snapshot.rows.is_desk(&simulation.lock().ledger.network);
+            snapshot.get_queue_allowance(0, is_desk).record_count
+        });
+        assert_eq!(record_counts, [3_273_603, 818_400]);
+    }
 }

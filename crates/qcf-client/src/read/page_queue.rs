@@ -12,13 +12,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     LogId, Record,
     constants::{PAGE_RECORD_COUNT, RECORD_SIZE},
+    read::CHUNK_RECORD_COUNT,
 };
 
 use super::{Mailbox, Subscription};
 use crate::profile::{Entry, Snapshot, StorageResult, Transaction};
 
-/// Holds the 200 MB that a desk reads in a peak hour.
+/// Bounds what a flood of its mailbox costs a phone in one fetch.
 const MAX_WINDOW_SIZE: u64 = 256 << 20;
+/// Holds five days of the desk mailbox of 10 million users, or five hours of their peak.
+const MAX_DESK_WINDOW_SIZE: u64 = 1 << 30;
 /// Holds a whole page after any cursor.
 const MIN_WINDOW: u64 = 2 * PAGE_RECORD_COUNT;
 /// Two windows take half of the available disk at most. The rest is for the rollback journal and
@@ -82,6 +85,13 @@ impl Entry for QueueCounts {
     fn get_key(&self) {}
 }
 
+impl QueueAllowance {
+    /// Returns more than the updates of a call that downloads a whole window.
+    pub(super) fn count_max_updates(self) -> usize {
+        (self.window / CHUNK_RECORD_COUNT * 5 / 4) as usize
+    }
+}
+
 impl AllowanceShares {
     pub fn new(allowance: QueueAllowance, download_count: usize, max_concurrency: usize) -> Self {
         Self {
@@ -126,12 +136,13 @@ impl QueueCounts {
 impl Snapshot {
     /// Assumes that `credit_count` is taken off the backlog: the records that the caller will decrypt,
     /// or has had the time to, whatever they hold. [`Transaction::apply_credit`] stores that.
-    pub(crate) fn get_queue_allowance(&self, credit_count: u64) -> QueueAllowance {
+    pub(crate) fn get_queue_allowance(&self, credit_count: u64, is_desk: bool) -> QueueAllowance {
         let mut counts = self.rows.queue_counts;
         counts.backlog_count = counts.backlog_count.saturating_sub(credit_count);
         // The free disk alone would shrink with the messages that a sender makes this profile store.
         let disk_size = self.max_file_size;
-        let window_size = (disk_size / DISK_SIZE_PER_WINDOW_SIZE).clamp(1, MAX_WINDOW_SIZE);
+        let max_window_size = if is_desk { MAX_DESK_WINDOW_SIZE } else { MAX_WINDOW_SIZE };
+        let window_size = (disk_size / DISK_SIZE_PER_WINDOW_SIZE).clamp(1, max_window_size);
         // A power of two hides small changes of the free disk.
         let window = ((1 << window_size.ilog2()) / RECORD_SIZE as u64).max(MIN_WINDOW);
         QueueAllowance { record_count: counts.count_free_records(window), window, credit_count }

@@ -122,7 +122,7 @@ impl Client {
             }
             return Err(selection.describe_missing_mailbox().into());
         };
-        let allowance = snapshot.get_queue_allowance(credit_count);
+        let allowance = snapshot.get_queue_allowance(credit_count, rows.is_desk(&network));
         let is_deferrable = selection == Selection::Due
             && !targets.is_empty()
             && rows.allows_deferral(SystemTime::now());
