@@ -8,7 +8,7 @@ use tokio::time::{Instant, advance, sleep, timeout};
 
 use super::{
     fetch::{create_simulation, fetch_records},
-    simulation::{Behavior, COMMIT_TIME, ROUND_TRIP},
+    simulation::{Behavior, COMMIT_TIME, ROUND_TRIP, Simulation},
 };
 use crate::{Freshness, Timing, core::Refusal};
 
@@ -102,6 +102,18 @@ async fn second_hedge_round_of_a_send_is_wider_unless_there_is_congestion() {
         assert!(timeout(duration, operation.get_fresh_checkpoint()).await.is_err());
         assert_eq!(simulation.take_calls().len(), expected_count);
     }
+}
+
+/// journal/bug-batch-5.md
+#[tokio::test(start_paused = true)]
+async fn congestion_does_not_postpone_the_slot_of_a_send_whose_terms_came_in_time() {
+    let simulation = Simulation::with_slots(4, 1);
+    let operation = simulation.create_core().start_operation();
+    let terms = operation.get_send_terms().await.unwrap();
+    let select_slot = || terms.select_slots(&operation, Instant::now(), 1).unwrap()[0].slot.number;
+    let expected_slot = select_slot();
+    operation.record_congestion();
+    assert_eq!(select_slot(), expected_slot);
 }
 
 /// journal/bug-upload-5.md

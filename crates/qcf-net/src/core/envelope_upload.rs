@@ -22,6 +22,7 @@ use super::{
 const UPLOAD_LEAD: RoundTrips = RoundTrips(10);
 /// A slot must stay open for this long after the upload starts: three hedge rounds or a leader's crash,
 /// and a block. An envelope that has left and misses its slot is refused, and costs the user a new send.
+/// Congestion does not triple it like a hedging delay, since one late timer would then cost a send 6 s.
 const MIN_SLOT_LEAD: RoundTrips = RoundTrips(30);
 /// And for this many times the duration of the call for the terms, which waits for a block too.
 const TERMS_DURATION_FACTOR: u32 = 3;
@@ -56,7 +57,7 @@ impl FreshTerms {
     pub fn compute_lead(&self, operation: &Operation, length: Duration) -> Duration {
         let max_lead = MAX_LEAD_TIMEOUT_COUNT * operation.get_timeout();
         let lead = (TERMS_DURATION_FACTOR * self.call_duration).max(length / 2).min(max_lead);
-        lead.max(operation.get_hedge_delay(MIN_SLOT_LEAD))
+        lead.max(operation.get_delay(MIN_SLOT_LEAD))
     }
 
     /// Returns the first `count` consecutive slots with keys that leave their lead to an upload at
