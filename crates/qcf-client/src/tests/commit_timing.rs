@@ -17,9 +17,11 @@ use super::{
     sending::{SLOT_S, send_without_waiting},
     simulated_mixing::MixingBehavior,
     simulation::{Behavior, COMMIT_TIME, Call, Simulation},
-    user::{DAY_MS, User, get_ada, get_bob},
+    user::{DAY_MS, User, create_draft, get_ada, get_bob},
 };
-use crate::{Error, Freshness, Mailbox, Profile, ProfileErrorKind, WatchEvent};
+use crate::{
+    Error, Freshness, Mailbox, Profile, ProfileErrorKind, SendOptions, SendProgress, WatchEvent,
+};
 
 const MEAN_INTERVAL: Duration = Duration::from_secs(2);
 /// In real time. Only a failing test waits this long.
@@ -371,16 +373,27 @@ async fn measure_upload_delay(commit_duration: Duration) -> Duration {
     let simulation = Simulation::with_slots(4, SLOT_S);
     let user = User::new(&simulation);
     let find_terms_time = || simulation.find_call_time(|_| true);
+    let (percent_sender, mut percent) = tokio::sync::watch::channel(0);
+    let options = SendOptions::default().without_waiting().with_progress(move |step| {
+        if let SendProgress::Working { percent } = step {
+            percent_sender.send_replace(percent);
+        }
+    });
     let delay_commit = async {
         while find_terms_time().is_none() {
             sleep(Duration::from_millis(1)).await;
         }
         sleep(COMMIT_TIME - Duration::from_millis(2)).await;
         let _commit = start_commit(user.get_profile(), Committer::ThisProcess).await;
+        // The clock stands still during the work, whose duration depends on the host.
+        advance(Duration::from_millis(2)).await;
+        percent.wait_for(|percent| *percent == 100).await.unwrap();
         let end = Instant::now() + commit_duration;
         assert!(wait_until(WAIT_TIMEOUT, || Instant::now() >= end).await);
     };
-    let _ = tokio::join!(send_without_waiting(&user), delay_commit);
+    let draft = create_draft("note");
+    let send = user.send_with_options(&draft, &options, std::future::pending());
+    let _ = tokio::join!(send, delay_commit);
     simulation.find_call_time(Call::is_upload).unwrap() - find_terms_time().unwrap()
 }
 
