@@ -181,12 +181,8 @@ All are from reading, or were seen once.
 
 ## Notes and accepted sends
 
-A model-run test of the command line, the page and the bindings saw these. None has a test.
+A model-run test of the command line, the page and the bindings saw these. None has a test. Four others are fixed: see [note-4](bug-note-4.md).
 
-- `qcf send --temporary` keeps no draft, so a note that is too long, declined or refused must be typed again. `--draft ID --edit` starts from an empty prompt.
-- After the stated number of characters is cut, a note can still be too long by up to 13 (14 of 36 tries).
 - English that is dense with names and figures takes two records from about 340 characters.
-- A note is dated by the slot of its last record, so its sender's thread can show a long one up to an hour ahead. A restore dates by the slot's end, and the recipient by its start.
-- A restore shows an incomplete note as accepted if its last part has arrived.
 - During an outage, an accepted entry still names a delivery time that has passed.
 - On a terminal, the first line of the note's prompt appears twice once she types.

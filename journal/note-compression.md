@@ -35,6 +35,16 @@ Brotli is a standard with a well-kept Rust crate, and its built-in dictionary ma
 
 The trained model would hold 28 to 45% more of the other three languages, and 160 characters of English in a named request instead of about 110. It would also be a range coder and tables of our own for each language, fixed for ever. The goal is met without it. It is the next step if sources often need a second record, and it would take a new first byte: `0xf8` and above are free.
 
+## Named requests
+
+A named request holds about 109 characters of English in one record, and we found no cheap way to more. Its proof takes 159 bytes and the sender's address: a certificate of 94, a signature of 64 and a length.
+
+| Option | Gain | Why not |
+|---|---|---|
+| Compress the address with the note, and shorten the roster version and the bitmap | About 10 bytes, or 15 characters (computed) | A second format of named requests, for less than a sentence |
+| Sign with a short Schnorr signature, from which the device's key is recovered | About 40 bytes (computed) | It is not Ed25519, and would be a primitive of our own |
+| Put the proof in a record of its own | 256 bytes | A longer note does that already |
+
 ## Costs
 
 - Brotli adds 1.27 MB to a stripped x86-64 release program, most of it the encoder's tables. The other libraries missed the goal, so their sizes were not measured.

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 pub use self::device::SettingsGuard;
 use self::{device::Device, editor::LineEditor};
+use crate::outcome::print_diagnostic;
 
 /// Before a failure, a paste has ended after this long without input, in tenths of a second. More of it
 /// is then likely to be on a slow link.
@@ -49,7 +50,16 @@ impl PromptKind {
 /// Shows `prompt` and returns the answer without its last line break, which is empty after Ctrl-D.
 /// Ctrl-C raises SIGINT.
 pub fn read_answer(prompt: &str, kind: PromptKind) -> io::Result<Zeroizing<String>> {
-    read_or_interrupt(prompt, kind).inspect_err(|error| {
+    edit_answer(prompt, kind, "")
+}
+
+/// Like [`read_answer`], starting from `initial_text`. Where that cannot be edited, it is only shown.
+pub fn edit_answer(
+    prompt: &str,
+    kind: PromptKind,
+    initial_text: &str,
+) -> io::Result<Zeroizing<String>> {
+    read_or_interrupt(prompt, kind, initial_text).inspect_err(|error| {
         if error.kind() == io::ErrorKind::Interrupted {
             discard_unread_input();
             let _ = signal_hook::low_level::raise(signal_hook::consts::SIGINT);
@@ -66,7 +76,7 @@ pub fn read_secret_lines(
 ) -> io::Result<Zeroizing<String>> {
     let mut text = Zeroizing::new(String::new());
     loop {
-        let lines = read_or_interrupt(prompt, PromptKind::SecretPaste)?;
+        let lines = read_or_interrupt(prompt, PromptKind::SecretPaste, "")?;
         text = Zeroizing::new([text.as_str(), &lines].join("\n"));
         if lines.trim().is_empty() || is_complete(&text) {
             return Ok(text);
@@ -92,7 +102,11 @@ pub fn discard_unread_input() {
 }
 
 /// Fails with [`io::ErrorKind::Interrupted`] after Ctrl-C.
-fn read_or_interrupt(prompt: &str, kind: PromptKind) -> io::Result<Zeroizing<String>> {
+fn read_or_interrupt(
+    prompt: &str,
+    kind: PromptKind,
+    mut initial_text: &str,
+) -> io::Result<Zeroizing<String>> {
     SESSION.with_borrow_mut(|session| {
         let session = match session {
             Some(session) => session,
@@ -101,8 +115,15 @@ fn read_or_interrupt(prompt: &str, kind: PromptKind) -> io::Result<Zeroizing<Str
                 session.insert(Session { editor: LineEditor::open(&device)?, device })
             }
         };
+        // The editor would pass a control character to the terminal.
+        let is_plain = initial_text.chars().all(|it| !it.is_control() || matches!(it, '\n' | '\t'));
+        let is_editable = is_plain && session.editor.is_some();
+        if !is_editable && !initial_text.is_empty() {
+            let text = Zeroizing::new(format!("It was:\n{}", std::mem::take(&mut initial_text)));
+            print_diagnostic(&text);
+        }
         let mut text = match &mut session.editor {
-            Some(editor) => editor.read_answer(prompt, kind)?,
+            Some(editor) => editor.read_answer(prompt, kind, initial_text)?,
             None => session.device.read_answer(prompt, kind)?,
         };
         if text.ends_with('\n') {

@@ -58,7 +58,11 @@ pub fn trust_authorities(path: &Path) -> Result<(), CertificateFileError> {
 pub fn apply_ca_file_variable() -> Result<(), CertificateFileError> {
     static RESULT: OnceLock<Result<(), CertificateFileError>> = OnceLock::new();
     let path = || std::env::var_os(CA_FILE_VARIABLE).filter(|path| !path.is_empty());
-    RESULT.get_or_init(|| path().map_or(Ok(()), |path| trust_authorities(path.as_ref()))).clone()
+    let trust_file = |path: PathBuf| match qcf_io::files::expand_home(path.clone()) {
+        Ok(path) => trust_authorities(&path),
+        Err(error) => Err(CertificateFileError { path, cause: error.to_string() }),
+    };
+    RESULT.get_or_init(|| path().map_or(Ok(()), |path| trust_file(path.into()))).clone()
 }
 
 /// The verifier of one connection.

@@ -187,7 +187,7 @@ impl Transaction<'_> {
         let (decoys, surplus_decoys) = decoys.split_at(decoy_count);
         surplus_decoys.iter().try_for_each(|decoy| self.close_request(&decoy.id))?;
         let expiry_s = to_seconds(header.time_ms + SLOT_LIFETIME_MS);
-        let mut restored_ids = Vec::new();
+        let (mut restored_ids, intact_from_ms) = (Vec::new(), find_end_of_abandoned_slots(network));
         for (index, backup) in backups.iter().chain(decoys).enumerate() {
             let Some(key) = backup.restore_key(network, recipient, expiry_s) else { continue };
             if self.get::<OutboxEntry>(&backup.id)?.is_some()
@@ -196,7 +196,7 @@ impl Transaction<'_> {
                 continue;
             }
             if index < backups.len() {
-                self.restore_request(backup, scan.get_note(&backup.id), recipient)?;
+                self.restore_request(backup, scan.get_note(&backup.id), recipient, intact_from_ms)?;
                 restored_ids.push(backup.id);
             }
             self.reopen_request(backup, key, network.get_schedule(), header)?;
@@ -205,15 +205,17 @@ impl Transaction<'_> {
         self.add_tombstones_of_answered_replies(|id, _| restored_ids.contains(id))
     }
 
+    /// A request with a slot before `intact_from_ms` may be lost in part or whole, although it was accepted.
     fn restore_request(
         &self,
         backup: &RequestBackup,
         note: &str,
         recipient: &Address,
+        intact_from_ms: u64,
     ) -> StorageResult<()> {
         let id = backup.id;
         let time_ms = (u64::from(backup.expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
-        if backup.is_accepted {
+        if backup.is_accepted && time_ms >= intact_from_ms {
             self.put(&AcceptedRequest(id))?;
         }
         self.put(&RestoredRequest { id, note: note.to_owned(), time_ms })?;
@@ -244,4 +246,25 @@ impl Transaction<'_> {
         self.put(&Subscription { cursors, ..Subscription::new(mailbox, first_period) })?;
         self.add_warning(mailbox, WarningCause::Deleted, backup.period..first_period, schedule)
     }
+}
+
+/// Returns the end of the slots that were open when the operators last abandoned a mixing key, or else 0.
+/// Only the manifests show which batches that has ended, and a download of them would show what was found.
+fn find_end_of_abandoned_slots(network: &Network) -> u64 {
+    let config = network.get_config();
+    let (epochs, min_key_number) =
+        (Vec::from_iter(1..=config.epoch), config.parameters.min_key_number);
+    if min_key_number == 0 {
+        return 0;
+    }
+    let is_earlier = |epoch: &u64| {
+        network.build_config(*epoch).is_ok_and(|it| it.parameters.min_key_number < min_key_number)
+    };
+    let find_end_ms = || {
+        let transition =
+            network.get_transition(*epochs.get(epochs.partition_point(is_earlier))?)?;
+        let open_slots = network.get_open_slots(transition.checkpoint.header.time_ms);
+        Some(network.get_mixing_slot(open_slots.end - 1).ok()?.end_ms)
+    };
+    find_end_ms().unwrap_or(u64::MAX)
 }

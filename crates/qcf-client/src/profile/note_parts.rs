@@ -12,7 +12,7 @@ use qcf_protocol::{
     note::PartLink,
 };
 
-use super::{AnsweredReply, Entry, InboxEntry, StorageResult, Transaction};
+use super::{AnsweredReply, Entry, InboxEntry, Message, StorageResult, Transaction};
 use crate::{Mailbox, PartPosition, read::Subscription};
 
 /// One record of a note that has several.
@@ -136,13 +136,17 @@ impl Transaction<'_> {
         Ok(true)
     }
 
-    /// Moves the text of `part` and of those before it into one message, which has the id of `part`.
+    /// Moves the text of `part` and of those before it into one message, which has the id of `part` and
+    /// the time of the first.
     fn join_parts(&self, part: PendingPart, schedule: &Schedule) -> StorageResult<()> {
-        let mut texts = Vec::new();
+        let mut earlier_parts = Vec::new();
         for link in &part.position.earlier_links {
-            texts.push(self.take_part_text(link)?);
+            earlier_parts.push(self.take_part(link)?);
         }
         let Some(PartContent { mut entry, answered_reply }) = part.content else { return Ok(()) };
+        let first_time_ms = earlier_parts.iter().flatten().find_map(|it| it.time_ms);
+        entry.message.time_ms = first_time_ms.or(entry.message.time_ms);
+        let mut texts = Vec::from_iter(earlier_parts.into_iter().map(|it| Some(it?.note)));
         texts.push(Some(std::mem::take(&mut entry.message.note)));
         let part_count = part.position.part_count;
         texts.resize(part_count.into(), None);
@@ -155,9 +159,9 @@ impl Transaction<'_> {
         self.add_fetched_message(&entry, part.expiry_s, schedule)
     }
 
-    fn take_part_text(&self, link: &PartLink) -> StorageResult<Option<String>> {
+    fn take_part(&self, link: &PartLink) -> StorageResult<Option<Message>> {
         let Some(mut part) = self.get::<PendingPart>(link)? else { return Ok(None) };
         let Some(content) = part.content.take() else { return Ok(None) };
-        self.put(&part).map(|()| Some(content.entry.message.note))
+        self.put(&part).map(|()| Some(content.entry.message))
     }
 }

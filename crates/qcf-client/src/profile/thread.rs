@@ -202,12 +202,6 @@ impl Transaction<'_> {
             let Some(OutboxEntry { submission, address, status, .. }) = self.get(&id)? else {
                 continue;
             };
-            let time_ms = match &status {
-                SendStatus::Saved(proof) => Some(proof.checkpoint.header.time_ms),
-                status => {
-                    status.get_pending_receipt().map(|pending| pending.get_slot_range_ms().start)
-                }
-            };
             let parent_ids = match sent.draft.recipient {
                 Recipient::SenderOf { request_id } => vec![request_id],
                 Recipient::Address { .. } => Vec::new(),
@@ -217,7 +211,7 @@ impl Transaction<'_> {
                 id,
                 address,
                 note: sent.draft.note,
-                time_ms,
+                time_ms: status.find_send_time_ms(),
                 is_agreed: status.is_accepted(),
                 status: Some(status),
                 backup_status: self.get_backup_status(&id)?,

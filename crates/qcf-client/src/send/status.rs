@@ -3,7 +3,7 @@
 use std::{fmt, io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{ReceiptProof, SavedProof, mixing::ManifestProgress};
+use qcf_protocol::{Inclusion, ReceiptProof, SavedProof, mixing::ManifestProgress};
 
 use super::BackupStatus;
 use crate::core::Outcome;
@@ -130,6 +130,19 @@ impl SendStatus {
             Self::Uploading(pending) | Self::Accepted(pending) => Some(pending),
             _ => None,
         }
+    }
+
+    /// Returns an agreed time near the send. A later part's slot or a receipt can be hours after it.
+    pub(crate) fn find_send_time_ms(&self) -> Option<u64> {
+        let Self::Saved(proof) = self else {
+            let state = &self.get_pending_receipt()?.state;
+            return Some(state.upload_deadline_ms.saturating_sub(state.end_ms - state.start_ms));
+        };
+        let acceptance = match &proof.inclusion {
+            Inclusion::Manifest(manifest) => manifest.envelope.as_ref().map(|it| &it.checkpoint),
+            Inclusion::Log { .. } => None,
+        };
+        Some(acceptance.unwrap_or(&proof.checkpoint).header.time_ms)
     }
 
     /// Returns whether the manifests of its slots will tell its outcome, which no search does sooner.

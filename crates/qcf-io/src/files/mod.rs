@@ -4,6 +4,7 @@
 mod durable;
 #[cfg(unix)]
 mod erase;
+mod home;
 mod kind;
 mod network;
 mod parity;
@@ -22,6 +23,7 @@ use zeroize::Zeroizing;
 pub use self::durable::{Damage, DurableFile, DurableFileError, correct_bit, is_media_error};
 #[cfg(unix)]
 pub use self::erase::erase_path;
+pub use self::home::expand_home;
 pub use self::kind::PathKind;
 pub use self::network::{
     DocumentError, read_document, read_network_file, read_receipt_file, restore_network_file,

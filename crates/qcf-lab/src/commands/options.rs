@@ -64,7 +64,7 @@ pub fn parse_server_count() -> RangedI64ValueParser<u16> {
 }
 
 pub fn parse_executable(text: &str) -> Result<Box<Path>> {
-    let path = Path::new(".").join(qcf::paths::expand_home(text.into())?);
+    let path = Path::new(".").join(qcf_io::files::expand_home(text.into())?);
     anyhow::ensure!(path.try_is_file()?, "expected the path of an executable file");
     Ok(path.into())
 }

@@ -42,7 +42,7 @@ enum Parts {
 #[derive(Clone, Default)]
 pub struct NoteField(Zeroizing<Vec<u8>>);
 
-/// A text that does not fit. It does once about this many characters are cut.
+/// A text that does not fit. It does once this many characters are cut from its end, or about as many elsewhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExcessText {
     pub character_count: usize,
@@ -73,12 +73,29 @@ impl EncodedNote {
         last_field_size: usize,
         max_part_count: usize,
     ) -> Result<Self, ExcessText> {
+        let divide_text = |text| Self::divide_text(text, last_field_size, max_part_count);
+        let mut end = match divide_text(text) {
+            Ok(note) => return Ok(note),
+            Err(excess_size) => text.len() - excess_size,
+        };
+        // The parts of a shorter text can end elsewhere, and then compress worse.
+        while let Err(excess_size) = divide_text(&text[..end]) {
+            end -= excess_size;
+        }
+        Err(ExcessText { character_count: text[end..].chars().count() })
+    }
+
+    /// The error is the size of the end of `text` that the parts do not hold, which is not empty.
+    fn divide_text(
+        text: &str,
+        last_field_size: usize,
+        max_part_count: usize,
+    ) -> Result<Self, usize> {
         let last_field_size = last_field_size.min(MAX_NOTE_SIZE);
         if text.len() <= last_field_size {
             return Ok(Self(Parts::Plain(NoteField(Zeroizing::new(text.into())))));
         }
-        let count_characters = |text: &str| ExcessText { character_count: text.chars().count() };
-        let mut last_size = get_payload_size(last_field_size, 0).ok_or(count_characters(text))?;
+        let mut last_size = get_payload_size(last_field_size, 0).ok_or(text.len())?;
         let (mut parts, mut rest) = (Vec::new(), text);
         loop {
             if let Some(last_part) = CompressedText::new(rest, last_size) {
@@ -90,7 +107,7 @@ impl EncodedNote {
             let sizes = get_payload_size(MAX_NOTE_SIZE, index)
                 .zip(get_payload_size(last_field_size, index + 1));
             let Some((size, next_size)) = sizes.filter(|_| has_next_part) else {
-                return Err(count_characters(CompressedText::from_prefix(rest, "", last_size).1));
+                return Err(CompressedText::from_prefix(rest, "", last_size).1.len());
             };
             let (part, next_text) = CompressedText::from_prefix(rest, "", size);
             parts.push(part);

@@ -84,6 +84,19 @@ fn cutting_the_excess_makes_a_note_fit() {
 }
 
 #[test]
+fn cutting_the_excess_of_four_records_is_enough_wherever_their_texts_end() {
+    let words = Vec::from_iter(TIPS[0].0.split(' '));
+    for divisor in [9, 14, 20] {
+        let select_word = |index: usize| words[(index * index / divisor + index) % words.len()];
+        let text = Vec::from_iter((0..800).map(select_word)).join(" ");
+        let excess = EncodedNote::new(&text, MAX_NOTE_SIZE, MAX_PART_COUNT).err().unwrap();
+        let text = &text[..text.len() - excess.character_count];
+        let note = EncodedNote::new(text, MAX_NOTE_SIZE, MAX_PART_COUNT).unwrap();
+        assert_eq!(note.get_part_count(), MAX_PART_COUNT);
+    }
+}
+
+#[test]
 fn repetitive_text_is_divided_at_the_expansion_limit() {
     let text = "a".repeat(MAX_PART_COUNT * MAX_PART_TEXT_SIZE);
     let note = EncodedNote::new(&text, MAX_NOTE_SIZE, usize::MAX).unwrap();

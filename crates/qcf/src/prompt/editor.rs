@@ -60,14 +60,19 @@ impl LineEditor {
         Ok(is_supported.then(|| Self { editor, device: device.clone() }))
     }
 
-    pub fn read_answer(&mut self, prompt: &str, kind: PromptKind) -> io::Result<Zeroizing<String>> {
+    pub fn read_answer(
+        &mut self,
+        prompt: &str,
+        kind: PromptKind,
+        initial_text: &str,
+    ) -> io::Result<Zeroizing<String>> {
         let bindings = Box::new(KeyBindings { kind, device: self.device.clone() });
         self.editor.bind_sequence(Event::Any, EventHandler::Conditional(bindings));
         // Elsewhere, a pasted line break ends the answer.
         self.editor.enable_bracketed_paste(kind == PromptKind::Text);
         // The cursor would show the length of a secret.
         let _cursor_guard = kind.is_secret().then(|| self.editor.set_cursor_visibility(false));
-        let mut text = Zeroizing::new(String::new());
+        let mut text = Zeroizing::new(initial_text.to_owned());
         loop {
             let latest_text = RefCell::default();
             self.editor.set_helper(Some(Renderer { is_secret: kind.is_secret(), latest_text }));

@@ -130,6 +130,9 @@ fn certificate_of_a_relay_is_accepted_whatever_the_clock_and_only_from_a_named_a
             "active"
         );
     }
+    let command = client.build_command(&["status"]).with_variable("HOME", relay.get_directory());
+    let status = command.with_variable("QCF_CA_FILE", "~/root.pem").run_json().expect_json(0);
+    assert_eq!(status["relays"][0]["state"], "active");
     // The system's roots are where an employer installs its authority.
     let status = run_status("SSL_CERT_FILE", 0).expect_json(1).to_string();
     assert!(status.contains("its certificate is not accepted"), "{status}");

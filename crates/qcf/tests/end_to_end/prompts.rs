@@ -44,6 +44,40 @@ fn note_prompt_delivers_the_text_that_is_left_after_editing() {
 }
 
 #[test]
+fn unsent_note_of_a_temporary_profile_or_a_draft_is_edited_and_not_typed_again() {
+    const RETRY_QUESTION: &str = "Edit the note and try again?";
+    let cluster = TestCluster::launch(4);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    reporter.register(REPORTER);
+    let start_send = |address| {
+        let mut terminal =
+            Terminal::spawn(source.build_command(&["send", address, "--temporary"]), 80);
+        terminal.answer_hidden_prompt("Type the note", "first line\r\x04");
+        terminal
+    };
+    let mut terminal = start_send("ada@gmial.com");
+    terminal.answer_hidden_prompt("Send anyway?", "n\r");
+    terminal.answer_hidden_prompt(RETRY_QUESTION, "y\r");
+    terminal.answer_hidden_prompt("Type the recipient's", &format!("\x15{REPORTER}\rsecond\r\x04"));
+    terminal.expect_exit(0);
+    assert_eq!(reporter.fetch_notes(), ["first line\nsecond"]);
+
+    source.run(&["send", "ada@gmial.com", "--note", "stored"]).expect_error(2, "kept as a draft");
+    let outbox = source.run(&["outbox"]).expect_json(0);
+    let id = outbox["drafts"][0]["id"].as_str().unwrap();
+    let edit = source.build_command(&["send", REPORTER, "--draft", id, "--edit"]);
+    let mut terminal = Terminal::spawn(edit, 80);
+    terminal.answer_hidden_prompt("Type the note", "edited\r\x04");
+    terminal.expect_exit(0);
+    assert_eq!(reporter.fetch_notes(), ["stored\nedited"]);
+
+    cluster.list_relays().iter().for_each(|relay| relay.kill().unwrap());
+    let mut terminal = start_send(REPORTER);
+    terminal.answer_hidden_prompt(RETRY_QUESTION, "n\r");
+    terminal.expect_exit(3);
+}
+
+#[test]
 fn passphrase_prompt_edits_by_character_without_echo_or_history() {
     for (terminal_type, keys) in
         [("xterm", "праольж\x7f\x01\x1b[C\x1b[3~\x1b[Cр\r"), ("dumb", "парольж\x7f\r")]

@@ -41,6 +41,49 @@ async fn note_with_an_abandoned_part_is_incomplete_and_can_be_sent_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restore_does_not_call_a_request_accepted_that_an_abandoned_key_may_have_cut() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let (user, draft) = (User::new(&simulation), create_draft(&create_long_text(1000)));
+    let codename = user.get_codename().await.unwrap();
+    let options = SendOptions::default().with_several_records().without_waiting();
+    assert!(user.send_with_options(&draft, &options, pending()).await.unwrap().is_accepted);
+    simulation.change_parameters(|_| {});
+    simulation.change_parameters(|parameters| parameters.min_key_number = 1);
+    simulation.advance_time(6 * SLOT_MS);
+    let _ = user.send_saved(&get_ada(), "later").await;
+    simulation.change_parameters(|_| {});
+
+    let device = User::new(&simulation);
+    device.restore_requests(&get_ada(), &codename).await.unwrap();
+    let requests = device.get_profile().list_restored_requests().unwrap();
+    assert_eq!(Vec::from_iter(requests.iter().map(|it| it.is_agreed)), [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_sides_date_a_long_note_by_its_send_also_after_a_late_receipt() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let (user, reporter) = (User::new(&simulation), User::register(&simulation, &get_ada()));
+    let (draft, start_ms) =
+        (create_draft(&create_long_text(1000)), simulation.lock().ledger.time_ms);
+    let options = SendOptions::default().with_several_records().without_waiting();
+    let id = user.send_with_options(&draft, &options, pending()).await.unwrap().id.unwrap();
+    let get_sent_time_ms = || {
+        let thread_id = user.get_profile().get_thread_id(&id).unwrap().unwrap();
+        match &user.get_profile().list_thread(&thread_id).unwrap()[..] {
+            [crate::ThreadEntry::Sent(sent)] => sent.time_ms,
+            entries => panic!("{entries:?}"),
+        }
+    };
+    let pending_time_ms = get_sent_time_ms();
+    simulation.advance_time(DAY_MS);
+    assert!(matches!(resolve_status(&user).await, SendStatus::Saved(_)));
+    let received_time_ms = reporter.fetch_fresh().await.messages.pop().unwrap().time_ms;
+    let delays_ms = [pending_time_ms, get_sent_time_ms(), received_time_ms]
+        .map(|time_ms| time_ms.unwrap().abs_diff(start_ms));
+    assert!(delays_ms.iter().all(|delay_ms| *delay_ms <= SLOT_MS), "{delays_ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn empty_restore_names_a_wait_that_covers_the_longest_note() {
     let simulation = Simulation::with_slots(4, SLOT_S);
     let user = User::new(&simulation);

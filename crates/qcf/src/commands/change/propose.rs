@@ -191,6 +191,6 @@ fn parse_replacement(text: &str) -> Result<(usize, PathBuf)> {
     let (index, path) = text.split_once('=').context("expected INDEX=DESCRIPTOR")?;
     Ok((
         index.trim().parse().context("INDEX is not a number")?,
-        crate::paths::expand_home(path.into())?,
+        qcf_io::files::expand_home(path.into())?,
     ))
 }

@@ -14,7 +14,7 @@ use super::context::parse_address;
 use crate::{
     describe::check_passphrase_characters,
     outcome::{CommandError, OrBadInput},
-    prompt::{PromptKind, read_answer, read_secret_lines},
+    prompt::{PromptKind, edit_answer, read_answer, read_secret_lines},
     terminal::escape_text,
 };
 
@@ -92,8 +92,7 @@ pub fn read_address_text(argument: Option<&str>) -> Result<String, CommandError>
     }
     let mut line = Zeroizing::new(String::new());
     let result = match io::stdin().is_terminal() {
-        true => read_answer("Type the recipient's email address, then Enter.\n", PromptKind::Line)
-            .map(|answer| line = answer),
+        true => prompt_address("").map(|answer| line = answer),
         false => io::stdin().lock().take(MAX_ADDRESS_LINE_SIZE).read_line(&mut line).map(drop),
     };
     result.context("cannot read the address").or_bad_input()?;
@@ -103,6 +102,10 @@ pub fn read_address_text(argument: Option<&str>) -> Result<String, CommandError>
         )));
     }
     Ok(line.trim().to_owned())
+}
+
+pub fn prompt_address(initial_text: &str) -> io::Result<Zeroizing<String>> {
+    edit_answer("Type the recipient's email address, then Enter.\n", PromptKind::Line, initial_text)
 }
 
 /// Returns the content of `file`, or else asks on the terminal.
@@ -126,12 +129,15 @@ fn prompt_codename() -> anyhow::Result<Zeroizing<String>> {
     read_secret_lines("Codename: ", continuation_prompt, is_complete).context(HINT)
 }
 
-/// Reads standard input without the final line break that an editor or `echo` adds.
-pub fn read_note_text(max_size: usize) -> io::Result<Zeroizing<String>> {
+/// Reads standard input without the final line break that an editor or `echo` adds. A terminal starts
+/// with `previous_note`.
+pub fn read_note_text(max_size: usize, previous_note: &str) -> io::Result<Zeroizing<String>> {
     if io::stdin().is_terminal() {
         let prompt =
             format!("{}\nType the note, then Ctrl-D on an empty line.\n", NoteSize::LIMIT_TEXT);
-        return read_answer(&prompt, PromptKind::Text);
+        let line_break = if previous_note.is_empty() { "" } else { "\n" };
+        let initial_text = Zeroizing::new([previous_note, line_break].concat());
+        return edit_answer(&prompt, PromptKind::Text, &initial_text);
     }
     let text = qcf_io::files::read_text(io::stdin().lock(), max_size)?;
     let text = text.strip_suffix("\r\n").or_else(|| text.strip_suffix('\n')).unwrap_or(&text);

@@ -19,11 +19,18 @@ pub struct DraftEdit {
     pub expected_version: Digest,
     /// Whether an outbox entry holds the note, so that the command need not store it.
     pub is_resend: bool,
+    /// Whether a signal has ended its send before the upload.
+    pub is_interrupted: bool,
 }
 
 impl From<Draft> for DraftEdit {
     fn from(draft: Draft) -> Self {
-        Self { expected_version: draft.get_version(), draft, is_resend: false }
+        Self {
+            expected_version: draft.get_version(),
+            draft,
+            is_resend: false,
+            is_interrupted: false,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use qcf_client::{Client, Draft, MAX_SHORT_SLOT_S, Outcome, Recipient};
+use qcf_client::{Client, Draft, MAX_SHORT_SLOT_S, Outcome, Recipient, core::Refusal};
 use zeroize::Zeroizing;
 
 use self::{
@@ -19,13 +19,15 @@ use self::{
 };
 use super::{
     context::{ClientArguments, convert_error, parse_address},
-    input::{ask_confirmation, is_interactive, read_address_text, read_note_text},
+    input::{ask_confirmation, is_interactive, prompt_address, read_address_text, read_note_text},
     outbox::format_search_command,
     receipt::{check_receipt_path, write_receipt},
 };
 use crate::{
     describe_send::{NAMED_REQUEST_WARNING, describe_input_doubts, describe_unknown_copy},
-    outcome::{CommandError, CommandResult, Format, OrBadInput, print_diagnostic, print_warning},
+    outcome::{
+        CommandError, CommandResult, Exit, Format, OrBadInput, print_diagnostic, print_warning,
+    },
     runtime::{block_on, listen_for_termination},
 };
 
@@ -41,7 +43,7 @@ pub struct SendArguments {
     /// replaces the address of a request
     #[arg(long, value_name = "ID")]
     draft: Option<String>,
-    /// Replace the note of the draft with standard input, as --note does with its text
+    /// Edit the note of the draft on a terminal, or else replace it with standard input
     #[arg(long, requires = "draft")]
     edit: bool,
     /// Sign the note with this profile's address, which the recipient can then prove to anyone; the
@@ -109,16 +111,17 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             offer.map_err(convert_error)?.map(|text| common.confirm_doubts(&text)).transpose()?;
             arguments.change_recipient(&mut edit.draft.recipient)?;
             if arguments.edit || common.note.is_some() {
-                edit.draft =
-                    Draft { id: edit.draft.id, ..common.create_draft(edit.draft.recipient)? };
+                let draft = common.create_draft(edit.draft.recipient, &edit.draft.note)?;
+                edit.draft = Draft { id: edit.draft.id, ..draft };
             }
             Ok(edit)
         });
     }
     let text =
         common.client.profile.read_input(|| read_address_text(arguments.address.as_deref()))?;
-    let create_draft =
-        |address| common.create_draft(Recipient::Address { address, is_named: arguments.named });
+    let create_draft = |address| {
+        common.create_draft(Recipient::Address { address, is_named: arguments.named }, "")
+    };
     let address = match parse_address(&text) {
         Ok(address) => address.as_str().to_owned(),
         Err(error)
@@ -141,7 +144,7 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
 pub fn run_reply(arguments: ReplyArguments, format: Format) -> CommandResult {
     arguments.common.run(Mode::NewNote, format, |client| {
         let request_id = client.get_profile().find_id(&arguments.id).map_err(convert_error)?;
-        arguments.common.create_draft(Recipient::SenderOf { request_id }).map(Into::into)
+        arguments.common.create_draft(Recipient::SenderOf { request_id }, "").map(Into::into)
     })
 }
 
@@ -171,10 +174,14 @@ impl SendArguments {
 }
 
 impl CommonArguments {
-    fn create_draft(&self, recipient: Recipient) -> Result<Draft, CommandError> {
+    fn create_draft(
+        &self,
+        recipient: Recipient,
+        previous_note: &str,
+    ) -> Result<Draft, CommandError> {
         Ok(match &self.note {
             Some(note) => Draft::new(recipient, note),
-            None => Draft::new(recipient, read_note()?.as_str()),
+            None => Draft::new(recipient, read_note(previous_note)?.as_str()),
         })
     }
 
@@ -225,8 +232,38 @@ impl CommonArguments {
         let client = self.client.open_client_in(mode == Mode::Temporary)?;
         client.get_privacy_warning().iter().for_each(print_warning);
         let mut edit = get_draft(&client)?;
-        self.send_draft(&client, &mut edit, mode, format)
-            .map_err(|error| keep_draft_after(error, client.get_profile(), edit))
+        loop {
+            let result = self.send_draft(&client, &mut edit, mode, format);
+            match self.ask_for_retry(&result, &edit, mode) {
+                Some(draft) => edit = draft.into(),
+                None => {
+                    return result
+                        .map_err(|error| keep_draft_after(error, client.get_profile(), edit));
+                }
+            }
+        }
+    }
+
+    /// A temporary profile keeps no draft, so a typed note that has not been sent is offered for editing.
+    fn ask_for_retry(&self, result: &CommandResult, edit: &DraftEdit, mode: Mode) -> Option<Draft> {
+        let Draft { recipient: Recipient::Address { address, is_named }, note, .. } = &edit.draft
+        else {
+            return None;
+        };
+        let is_typed = self.note.is_none() && is_interactive() && !note.trim().is_empty();
+        if mode != Mode::Temporary || !is_typed || edit.is_interrupted {
+            return None;
+        }
+        match result {
+            Ok(report) if report.exit == Exit::Refused => print_diagnostic(&report.text),
+            Ok(_) => return None,
+            Err(error) => print_diagnostic(&format!("{:#}", error.cause)),
+        }
+        if !ask_confirmation("--temporary keeps no draft. Edit the note and try again?").ok()? {
+            return None;
+        }
+        let (address, is_named) = (prompt_address(address).ok()?.trim().to_owned(), *is_named);
+        self.create_draft(Recipient::Address { address, is_named }, note).ok()
     }
 
     /// A script gets its receipt. A person is not held for a slot's length after she is done.
@@ -272,6 +309,7 @@ impl CommonArguments {
             let options = options.with_expected_version(edit.expected_version);
             client.send_with_options(draft, &options, termination).await.map_err(convert_error)
         })?;
+        edit.is_interrupted = matches!(report.outcome, Outcome::Refused(Refusal::Interrupted));
         // The network file may be older than the slot's settings.
         report.privacy_warning.iter().filter(|_| known_warning.is_none()).for_each(print_warning);
         if let (Some(path), Outcome::Saved(receipt)) = (&self.receipt, &report.outcome)
@@ -292,7 +330,7 @@ impl CommonArguments {
         }
         let output = create_report(
             &report,
-            draft,
+            &edit.draft,
             words.as_deref().map(String::as_str),
             &client.get_core().get_network(),
         );
@@ -305,7 +343,7 @@ impl CommonArguments {
     }
 }
 
-fn read_note() -> Result<Zeroizing<String>, CommandError> {
-    let text = read_note_text(MAX_INPUT_SIZE);
+fn read_note(previous_note: &str) -> Result<Zeroizing<String>, CommandError> {
+    let text = read_note_text(MAX_INPUT_SIZE, previous_note);
     text.context("invalid note").or_bad_input()
 }
