@@ -6,6 +6,7 @@ use qcf_protocol::{
     ServerIndex,
     mixing::{DkgStep, Statement, get_threshold},
 };
+use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
 
 use super::Timer;
 use crate::{byzantine::Attack, cluster::Cluster, network::Message};
@@ -144,9 +145,16 @@ impl Attack for FaultyDealer {
         }
     }
 
-    /// The replica's own steps would reach the ledger by its gossip or in its blocks.
+    /// The replica's own steps would reach the ledger by its gossip or in its blocks, which voters also fetch.
     fn alter_sent(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
-        let is_dropped = matches!(message.channel, Channel::Pending | Channel::Proposals) && {
+        let may_hold_step = match message.channel {
+            Channel::Recovery => matches!(
+                decode_message(&message.bytes),
+                Some(RecoveryMessage::Response(_, Some(QueryResponse::Blocks(_))))
+            ),
+            channel => matches!(channel, Channel::Pending | Channel::Proposals),
+        };
+        let is_dropped = may_hold_step && {
             let keys = cluster.get_mixing_state().keys;
             keys.dkg.is_some() || keys.get_latest_key().is_none()
         };
