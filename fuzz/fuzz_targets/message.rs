@@ -47,7 +47,10 @@ fn check_request(request: Request) {
                 submission.envelopes.iter().for_each(|envelope| _ = envelope.compute_key());
             }
         }
-        Request::Registration(_) | Request::Readiness(_) | Request::ProbeShare(_) => {}
+        Request::Registration(_)
+        | Request::Readiness(_)
+        | Request::Reshare
+        | Request::ProbeShare(_) => {}
     }
 }
 
@@ -81,6 +84,7 @@ fn check_response(response: Response) {
         },
         Response::Registration(_)
         | Response::Readiness(_)
+        | Response::Reshare(_)
         | Response::ProbeShare(_)
         | Response::Rejected(_) => {}
     }

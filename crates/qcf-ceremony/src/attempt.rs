@@ -1,4 +1,4 @@
-//! What one member keeps on disk about one ceremony, in the order in which it is written.
+//! What one member keeps on disk about one founding or reshare, in the order in which it is written.
 
 use std::{
     fs::{File, TryLockError},
@@ -16,16 +16,25 @@ use crate::{Error, RosterKeys, files::erase_path, key_directory::omit_damaged};
 
 /// The source of the signing key and the dealt polynomial, erased when the ceremony completes.
 const SEED_FILE: &str = "seed.key";
-/// The roster, the signing key and the share, written before the endorsement is sent.
+/// A signing key whose share this server does not hold yet.
+const SIGNING_KEY_FILE: &str = "signing.key";
+/// The roster, the signing key and the share.
 const KEY_FILE: &str = "roster.key";
 const ENDORSEMENT_FILE: &str = "endorsements";
 /// Two copies of the [`Terms`] of a reshare, written before any secret. Without them, only the next
 /// handover would erase the share of an abandoned reshare.
 const TERMS_FILES: [&str; 2] = ["terms", "terms-copy"];
-/// Exists while the operator consents to the handover to this ceremony's roster.
+/// Marks the reshare whose handover this server prepares.
 const CONSENT_FILE: &str = "consent";
-const FILE_NAMES: [&str; 6] =
-    [CONSENT_FILE, SEED_FILE, KEY_FILE, ENDORSEMENT_FILE, TERMS_FILES[1], TERMS_FILES[0]];
+const FILE_NAMES: [&str; 7] = [
+    CONSENT_FILE,
+    SEED_FILE,
+    SIGNING_KEY_FILE,
+    KEY_FILE,
+    ENDORSEMENT_FILE,
+    TERMS_FILES[1],
+    TERMS_FILES[0],
+];
 
 #[derive(PartialEq, Eq)]
 pub(crate) struct Attempt {
@@ -82,11 +91,17 @@ impl Attempt {
         let Some((roster, stored)) = DurableFile::new(&path).read::<(Roster, StoredKeys)>()? else {
             return Ok(None);
         };
-        let signing_key =
-            multisig::SigningKey::from_bytes(&stored.signing_key).map_err(|error| {
-                Error::InvalidFile { path, reason: error.to_string(), source: None }
-            })?;
+        let signing_key = decode_signing_key(path, &stored.signing_key)?;
         Ok(Some((roster, RosterKeys { signing_key, share: Zeroizing::new(stored.share) })))
+    }
+
+    pub fn store_signing_key(&self, key: &multisig::SigningKey) -> Result<(), Error> {
+        Ok(self.get_file(SIGNING_KEY_FILE).write(&*key.to_bytes())?)
+    }
+
+    pub fn load_signing_key(&self) -> Result<Option<multisig::SigningKey>, Error> {
+        let bytes = self.get_file(SIGNING_KEY_FILE).read()?.map(Zeroizing::new);
+        bytes.map(|bytes| decode_signing_key(self.path.join(SIGNING_KEY_FILE), &bytes)).transpose()
     }
 
     pub fn has_damaged_keys(&self) -> Result<bool, Error> {
@@ -100,19 +115,6 @@ impl Attempt {
 
     pub fn store_endorsements(&self, endorsements: &[ed25519::Signature]) -> Result<(), Error> {
         Ok(self.get_file(ENDORSEMENT_FILE).write(&endorsements)?)
-    }
-
-    /// Completes the ceremony with a verified result that another member obtained.
-    pub fn adopt_result(&self, handover: &Handover) -> Result<(), Error> {
-        let _lock = self.acquire_lock()?;
-        if self.load_keys()?.is_none_or(|(roster, _)| roster != handover.roster) {
-            let path = self.path.display();
-            return Err(Error::Invalid(format!(
-                "{path} holds no keys for the ceremony's result; propose the reshare again"
-            )));
-        }
-        self.store_endorsements(&handover.endorsements)?;
-        self.erase_seed()
     }
 
     /// Returns the result if the ceremony has completed.
@@ -151,7 +153,9 @@ impl Attempt {
         Ok(self.get_file(CONSENT_FILE).erase()?)
     }
 
+    /// Also erases the other copy of the signing key.
     pub fn erase_seed(&self) -> Result<(), Error> {
+        self.get_file(SIGNING_KEY_FILE).erase()?;
         Ok(self.get_file(SEED_FILE).erase()?)
     }
 
@@ -182,6 +186,14 @@ impl Attempt {
     fn list_entries(&self) -> Result<Vec<PathBuf>, Error> {
         list_directory(&self.path).map_err(Error::wrap_io(&self.path))
     }
+}
+
+fn decode_signing_key(path: PathBuf, bytes: &[u8; 32]) -> Result<multisig::SigningKey, Error> {
+    multisig::SigningKey::from_bytes(bytes).map_err(|error| Error::InvalidFile {
+        path,
+        reason: error.to_string(),
+        source: None,
+    })
 }
 
 /// Returns whether `path` has the name of a file of an attempt.

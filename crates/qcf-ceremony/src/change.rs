@@ -13,16 +13,13 @@ use qcf_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Document, Error, JoinOptions, KeyDirectory, Linger, OperatorKey, ShortDigest, SignedDescriptor,
-    Terms,
+    Document, Error, OperatorKey, ShortDigest, SignedDescriptor,
     descriptor::validate_members,
-    driver::run_ceremony,
     handover_size::check_handover_size,
-    plan::Plan,
     usability::{check_config_size, check_handover_room, check_layouts_and_domains},
 };
 
-/// Leaves 27 operators in different organizations time to approve and to join the reshare.
+/// Leaves 27 operators in different organizations time to approve, and new servers to copy the logs.
 pub const DEFAULT_PROPOSAL_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The proposer chooses the expiry and is not trusted, so no operator approves a later one.
 pub const MAX_PROPOSAL_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -36,6 +33,7 @@ pub struct ChangeFile {
     /// The proofs of possession of the proposed descriptors that the current roster lacks.
     new_servers: Vec<SignedDescriptor>,
     approvals: Vec<Approval>,
+    /// Only releases up to 0.3 wrote one.
     result: Option<CeremonyResult>,
     /// The earlier changes, which let a reader with an old network file work offline.
     links: Vec<Transition>,
@@ -91,11 +89,6 @@ impl ChangeFile {
         self.proposal.compute_digest().into()
     }
 
-    /// Returns true for a roster change whose ceremony has not completed.
-    pub fn needs_ceremony(&self) -> bool {
-        self.proposal.descriptors.is_some() && self.result.is_none()
-    }
-
     /// Checks the proposal, and returns `trusted` brought up to the epoch that the proposal ends.
     pub fn verify_proposal(&self, trusted: &Network) -> Result<Network, Error> {
         if self.proposal.network_id != *trusted.get_id() {
@@ -117,19 +110,19 @@ impl ChangeFile {
         check_config_size(parameters, roster)?;
         let members = roster.members.iter().map(|member| &member.descriptor);
         check_handover_room(parameters, current, members)?;
-        if let Some(plan) = self.build_plan(&network) {
-            self.verify_members(&plan, roster)?;
+        if let Some(descriptors) = &self.proposal.descriptors {
+            self.verify_members(descriptors, roster)?;
             // Only a roster that does not grow may keep parameters that exceed the limit.
-            let is_larger = plan.members.len() > roster.members.len();
-            check_handover_room(parameters, current.filter(|_| !is_larger), &plan.members)?;
-            check_handover_size(&self.proposal, roster, &plan.members)?;
+            let is_larger = descriptors.len() > roster.members.len();
+            check_handover_room(parameters, current.filter(|_| !is_larger), descriptors)?;
+            check_handover_size(&self.proposal, roster, descriptors)?;
         }
         Ok(network)
     }
 
     /// Signs the proposal as one of the current roster's operators.
     pub fn approve(&self, trusted: &Network, operator: &OperatorKey) -> Result<Approval, Error> {
-        let (Terms { proposal_digest, .. }, lifetime) = self.check_expiry()?;
+        let (proposal_digest, lifetime) = (self.proposal.compute_digest(), self.check_expiry()?);
         if lifetime > MAX_PROPOSAL_LIFETIME {
             return Err(Error::Invalid(format!(
                 "the proposal expires in {} s by this machine's clock, and the limit is {} s",
@@ -163,69 +156,10 @@ impl ChangeFile {
             .collect()
     }
 
-    /// Runs the reshare as a member of the new roster, and adds its result to this file. No share
-    /// is dealt unless a quorum of operators has approved the recipients. It ends at the proposal's
-    /// expiry at the latest. If the file holds the result already, that result is stored instead.
-    ///
-    /// Joining withdraws this server's consent to every other reshare, and completing gives it to
-    /// this one.
-    pub fn join(
-        &mut self,
-        trusted: &Network,
-        keys: &KeyDirectory,
-        options: JoinOptions,
-    ) -> Result<Linger, Error> {
-        // A new server may hold only the keys of a founding that failed.
-        let vote_directory = keys.get_vote_directory();
-        if vote_directory.try_exists().map_err(Error::wrap_io(&vote_directory))? {
-            keys.check_network(trusted)?;
-        }
-        let mut trusted = trusted.clone();
-        trusted.restore_transitions(keys.load_intact_transitions()?)?;
-        let network = self.verify_proposal(&trusted)?;
-        self.require_quorum(&network)?;
-        keys.check_no_later_consent(self.proposal.epoch)?;
-        let plan = self.build_plan(&network).ok_or_else(|| {
-            Error::Invalid("the proposal keeps the roster, so it needs no ceremony".into())
-        })?;
-        let (terms, lifetime) = self.check_expiry()?;
-        let identity_key = keys.load_identity()?.get_public_key();
-        plan.find_member(&identity_key)?;
-        let known_result = self.get_handover();
-        if let Some(handover) = &known_result {
-            handover.verify(&plan.id, &plan.members, &network)?;
-        }
-        if network.get_config().roster.find_index(&identity_key).is_none() {
-            // A new server must know the current roster to copy the logs from it.
-            keys.save_transitions(&network)?;
-        }
-        let attempt = keys.create_attempt(&plan)?;
-        attempt.store_terms(&terms)?;
-        keys.withdraw_other_consents(&attempt)?;
-        let linger = match known_result {
-            Some(handover) => attempt.adopt_result(&handover).map(|()| Linger::default())?,
-            None => {
-                let timeout = Some(options.timeout.unwrap_or(lifetime).min(lifetime));
-                let (Handover { roster, endorsements }, linger) =
-                    run_ceremony(plan, keys, JoinOptions { timeout, ..options })?;
-                self.result = Some(CeremonyResult { endorsements, roster });
-                linger
-            }
-        };
-        // The operator may have joined another reshare while this one waited.
-        let _lock = keys.acquire_lock()?;
-        keys.withdraw_other_consents(&attempt)?;
-        attempt.store_consent()?;
-        Ok(linger)
-    }
-
-    /// Returns the verified change. A handover still lacks its members' readiness statements.
+    /// Returns the verified change. One of the roster still lacks its reshare or its readiness statements.
     pub fn build_change(&self, trusted: &Network) -> Result<Change, Error> {
         let network = self.verify_proposal(trusted)?;
         let approvals = self.require_quorum(&network)?;
-        if self.needs_ceremony() {
-            return Err(Error::Invalid("the file holds no result of the reshare ceremony".into()));
-        }
         let change = Change {
             proposal: self.proposal.clone(),
             approvals,
@@ -241,42 +175,34 @@ impl ChangeFile {
         Some(Handover { roster, endorsements })
     }
 
-    /// Returns the proposal's terms and the time until its expiry. Offline commands have no agreed
+    /// Returns the time until the proposal's expiry. Offline commands have no agreed
     /// time, so this uses the local clock.
-    fn check_expiry(&self) -> Result<(Terms, Duration), Error> {
+    fn check_expiry(&self) -> Result<Duration, Error> {
         let expiry_ms = self.proposal.expiry_ms;
         let expiry_ms = expiry_ms.ok_or(Error::Invalid(ChangeError::Legacy.to_string()))?;
         let (expiry, now) =
             (Duration::from_millis(expiry_ms), UNIX_EPOCH.elapsed().unwrap_or_default());
-        let lifetime = expiry.checked_sub(now).ok_or_else(|| {
+        expiry.checked_sub(now).ok_or_else(|| {
             let age_s = (now - expiry).as_secs();
             Error::Invalid(format!(
                 "the proposal expired {age_s} s ago by this machine's clock; propose it again"
             ))
-        })?;
-        let proposal_digest = self.proposal.compute_digest();
-        Ok((Terms { proposal_digest, epoch: self.proposal.epoch, expiry_ms }, lifetime))
-    }
-
-    fn build_plan(&self, network: &Network) -> Option<Plan> {
-        Some(Plan {
-            id: self.proposal.compute_digest(),
-            members: self.proposal.descriptors.clone()?,
-            previous: Some(network.get_config().roster.clone()),
         })
     }
 
-    fn verify_members(&self, plan: &Plan, current: &Roster) -> Result<(), Error> {
-        validate_members(&plan.members)?;
+    fn verify_members(&self, descriptors: &[Descriptor], current: &Roster) -> Result<(), Error> {
+        validate_members(descriptors)?;
         self.validate()?;
         let current_descriptors = current.members.iter().map(|member| &member.descriptor);
         let proven: Vec<_> =
             current_descriptors.chain(self.new_servers.iter().map(|new| &new.descriptor)).collect();
-        if let Some(unproven) = plan.members.iter().find(|member| !proven.contains(member)) {
+        if let Some(unproven) = descriptors.iter().find(|member| !proven.contains(member)) {
             let name = &unproven.name;
             return Err(Error::Invalid(format!("server {name} has no proofs of possession")));
         }
-        let (count, required) = (plan.list_eligible_dealers().count(), current.get_quorum());
+        // They supply the logs to the new servers, and the last blocks of the old epoch.
+        let continuing = descriptors.iter().filter_map(|it| current.find_index(&it.identity_key));
+        let (count, required) = (continuing.count(), current.get_quorum());
         if count < required {
             return Err(Error::Invalid(format!(
                 "only {count} current servers stay in the roster, and a reshare needs {required}"

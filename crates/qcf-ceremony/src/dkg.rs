@@ -1,4 +1,4 @@
-//! One member's dealer and player in Commonware's Feldman/Desmedt protocol, on encoded messages.
+//! One member's dealer and player in Commonware's Joint-Feldman protocol, on encoded messages.
 //!
 //! The library publishes a player's evaluation when that player does not acknowledge it. Here a
 //! dealer signs its log only after every player has acknowledged, and any other log is refused, so
@@ -10,19 +10,14 @@ use commonware_codec::{Copying, Decode, DecodeExt, Encode, Write};
 use commonware_cryptography::{
     bls12381::{
         dkg::feldman_desmedt as engine,
-        primitives::{
-            group::{Private, Share},
-            sharing::{Mode, ModeVersion},
-            variant::MinPk,
-        },
+        primitives::{sharing::Mode, variant::MinPk},
     },
     ed25519::{PrivateKey, PublicKey},
     transcript::{Transcript, Version},
 };
 use commonware_parallel::Sequential;
-use commonware_utils::{N3f1, Participant, ordered::Set};
-use qcf_crypto::{Digest, ed25519, ibe::G1Bytes};
-use qcf_protocol::roster::Roster;
+use commonware_utils::{N3f1, ordered::Set};
+use qcf_crypto::{ed25519, ibe::G1Bytes};
 use zeroize::Zeroizing;
 
 use crate::{Error, message::Dealing, plan::Plan, progress::Fault};
@@ -55,16 +50,13 @@ impl Dkg {
         let identity = convert_private_key(identity)?;
         let identity_keys = plan.convert_identity_keys()?;
         let players = Set::from_iter_dedup(identity_keys.iter().cloned());
-        let dealers = Set::from_iter_dedup(
-            plan.list_eligible_dealers().map(|index| identity_keys[index].clone()),
-        );
         let info = engine::Info::new::<N3f1>(
             &[NAMESPACE, &plan.id.0].concat(),
             0,
-            plan.previous.as_ref().map(convert_roster).transpose()?,
+            None,
             Mode::NonZeroCounter,
             engine::Reveal::V1,
-            dealers,
+            players.clone(),
             players,
         )
         .map_err(Error::wrap_internal)?;
@@ -83,20 +75,10 @@ impl Dkg {
 
     /// Returns each member's index with its dealing. Equal arguments give equal dealings, so a
     /// restarted dealer does not equivocate.
-    pub fn start_dealer(
-        &mut self,
-        seed: &[u8; 32],
-        previous_share: Option<&Scalar>,
-    ) -> Result<Vec<(usize, Dealing)>, Error> {
+    pub fn start_dealer(&mut self, seed: &[u8; 32]) -> Result<Vec<(usize, Dealing)>, Error> {
         let rng = Transcript::new(NAMESPACE, Version::V1).commit(&seed[..]).noise(b"polynomial");
-        // The dealer reads only the scalar of its share, not the index.
-        let share = previous_share
-            .map(|scalar| Private::decode(Copying(&scalar[..])))
-            .transpose()
-            .map_err(Error::wrap_internal)?
-            .map(|private| Share::new(Participant::new(0), private));
         let (dealer, commitment, evaluations) =
-            engine::Dealer::start::<N3f1>(rng, self.info.clone(), self.identity.clone(), share)
+            engine::Dealer::start::<N3f1>(rng, self.info.clone(), self.identity.clone(), None)
                 .map_err(Error::wrap_internal)?;
         self.dealer = Some(dealer);
         let commitment = commitment.encode().to_vec();
@@ -212,23 +194,6 @@ pub(crate) fn convert_private_key(key: &ed25519::SigningKey) -> Result<PrivateKe
 
 pub(crate) fn convert_public_key(key: &ed25519::PublicKey) -> Result<PublicKey, Error> {
     PublicKey::decode(Copying(&key.0)).map_err(Error::wrap_internal)
-}
-
-/// Rebuilds the engine's record of the previous ceremony from the roster, so that no file of ours
-/// depends on the engine's formats. `Output` has no constructor other than its decoder.
-fn convert_roster(roster: &Roster) -> Result<engine::Output<MinPk, PublicKey>, Error> {
-    let keys = roster.members.iter().map(|member| &member.descriptor.identity_key);
-    let players =
-        Set::from_iter_dedup(keys.map(convert_public_key).collect::<Result<Vec<_>, _>>()?);
-    let coefficients: Vec<_> = roster.polynomial.iter().map(|point| point.0).collect();
-    let player_count = players.len() as u32;
-    let sharing = (Mode::NonZeroCounter, player_count, coefficients);
-    let revealed = Set::<PublicKey>::default();
-    let summary: Digest = roster.compute_digest();
-    let encoded = (summary.0, sharing, players.clone(), players, revealed).encode();
-    let size_limit = NonZeroU32::MIN.saturating_add(player_count);
-    engine::Output::decode_cfg(encoded, &(size_limit, ModeVersion::v0()))
-        .map_err(Error::wrap_internal)
 }
 
 #[cfg(test)]

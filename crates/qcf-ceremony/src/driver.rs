@@ -117,11 +117,11 @@ impl<'a> Driver<'a> {
     ) -> Result<(Self, Handover), Error> {
         let identity = keys.load_identity()?;
         let mut driver = Self::connect(plan, &identity, options).await?;
-        let attempt = keys.create_attempt(plan)?;
+        let attempt = keys.create_attempt(0, plan.id)?;
         let _lock = attempt.acquire_lock()?;
         let result = match attempt.load_result()? {
             Some(result) => result,
-            None => driver.run_machine(keys, &attempt, identity).await?,
+            None => driver.run_machine(&attempt, identity).await?,
         };
         attempt.erase_seed()?;
         for outbox in &driver.outboxes {
@@ -170,18 +170,11 @@ impl<'a> Driver<'a> {
 
     async fn run_machine(
         &mut self,
-        keys: &KeyDirectory,
         attempt: &Attempt,
         identity: ed25519::SigningKey,
     ) -> Result<Handover, Error> {
-        let previous_share = self.plan.previous.as_ref().and_then(|roster| {
-            let loaded = keys.load_roster_keys(roster).inspect_err(|error| {
-                tracing::warn!(%error, "the current share is unreadable; joining without it");
-            });
-            Some(loaded.ok()??.share)
-        });
         let seed = attempt.load_or_create_seed()?;
-        let mut machine = Machine::start(self.plan, identity, &seed, previous_share)?;
+        let mut machine = Machine::start(self.plan, identity, &seed)?;
         if let Some((roster, _)) = attempt.load_keys()? {
             machine.endorse_roster(&roster)?;
         }

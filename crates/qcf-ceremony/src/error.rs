@@ -30,11 +30,6 @@ pub enum Error {
     Listen { address: SocketAddr, source: io::Error },
     #[error("another process is running this ceremony in {0}")]
     AlreadyRunning(PathBuf),
-    #[error(
-        "a reshare needs {required} members with a share of the current roster, and has {count}; \
-        no share on: {}", without_share.join(", ")
-    )]
-    TooFewDealers { count: usize, required: usize, without_share: Vec<String> },
     /// Joining again resumes the ceremony.
     #[error("the ceremony timed out at {0}")]
     Incomplete(Box<Progress>),

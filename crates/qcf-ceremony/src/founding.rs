@@ -124,7 +124,7 @@ impl Founding {
     }
 
     pub(crate) fn build_plan(&self) -> Plan {
-        Plan { id: self.compute_digest(), members: self.list_descriptors(), previous: None }
+        Plan { id: self.compute_digest(), members: self.list_descriptors() }
     }
 
     fn compute_digest(&self) -> Digest {

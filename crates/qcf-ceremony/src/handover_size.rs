@@ -47,7 +47,7 @@ pub(crate) fn check_handover_size(
     let mut change = Change {
         proposal: proposal.clone(),
         approvals: (0..).zip(vec![signature; current.members.len()]).collect(),
-        handover: Some(Handover { roster, endorsements: vec![signature; member_count] }),
+        handover: Some(Handover { roster, endorsements: Vec::new() }),
         readiness: (0..).zip(vec![Readiness { state, signature }; member_count]).collect(),
     };
     remove_surplus_signatures(&mut change, current);

@@ -1,17 +1,19 @@
 //! A server's secrets on disk.
 //!
 //! ```text
+//! abandoned/<proposal digest>                one for each reshare that the operator has abandoned
 //! identity.key
 //! mixing/<key number>                        the shares of each mixing key in use
 //! network.toml                               the configurations since the founding, if any
 //! restore                                    exists if the directory was restored from a copy
-//! rosters/<roster version>-<ceremony id>/    one for each ceremony that the server joined
+//! rosters/<roster version>-<ceremony id>/    one for the founding and for each reshare
 //! votes/                                     the consensus vote journal
 //! votes.sequence                             the journal's write of the last vote
 //! votes/network-id                           the network of that journal
 //! ```
 
 use std::{
+    fmt::Display,
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -52,8 +54,8 @@ pub struct RosterKeys {
     pub share: Zeroizing<[u8; 32]>,
 }
 
-/// A completed reshare to whose handover this server's operator consents. The server holds the keys
-/// of `roster`.
+/// A completed reshare that this server's operator has not abandoned. The server holds the keys of
+/// `roster`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PendingHandover {
     pub terms: Terms,
@@ -158,14 +160,22 @@ impl KeyDirectory {
 
     /// Overwrites and removes the keys of the rosters before `current` and of other ceremonies for
     /// its version. Keeps those of later versions, whose handover may be pending, and damaged keys of
-    /// its version while they may be the share.
+    /// its version while they may be the share. Without the share, it keeps the signing key that opens it.
     pub fn erase_retired_keys(&self, current: &Roster) -> Result<(), Error> {
+        let _lock = self.acquire_lock()?;
         let attempts = self.list_attempts(|version| version <= current.version)?;
         let share_index = attempts.iter().position(|(_, attempt)| {
             matches!(attempt.has_damaged_keys(), Ok(false))
                 && matches!(attempt.load_keys(), Ok(Some((roster, _))) if roster == *current)
         });
+        let retained = match share_index {
+            Some(_) => None,
+            None => self.retain_signing_key(current)?,
+        };
         for (index, (version, attempt)) in attempts.into_iter().enumerate() {
+            if retained.as_ref() == Some(&attempt) {
+                continue;
+            }
             if version == current.version && attempt.has_damaged_keys()? {
                 // An interrupted erasure leaves zeros. The share itself may fail only this second read.
                 if share_index.is_some_and(|share_index| share_index != index) {
@@ -241,31 +251,19 @@ impl KeyDirectory {
         Ok(())
     }
 
-    /// Returns the reshare that would end the epoch of `config`, if the operator consents to one.
+    /// Returns the reshare that would end the epoch of `config`, unless the operator has abandoned it.
     pub fn load_pending_handover(&self, config: &Config) -> Result<Option<PendingHandover>, Error> {
         for (_, attempt) in self.list_attempts(|version| version > config.roster.version)? {
             if attempt.has_consent()?
                 && let Some(terms) = attempt.load_terms()?
                 && terms.epoch == config.epoch + 1
+                && !self.is_abandoned(&terms.proposal_digest)?
                 && let Some((roster, _)) = attempt.load_keys()?
             {
                 return Ok(Some(PendingHandover { terms, roster }));
             }
         }
         Ok(None)
-    }
-
-    /// Withdraws the consent to the reshare of `proposal_digest`, and returns whether there was one.
-    /// Its keys stay until it expires, because the other members may be enough to hand over.
-    pub fn withdraw_consent(&self, proposal_digest: &Digest) -> Result<bool, Error> {
-        for (_, attempt) in self.list_attempts(|_| true)? {
-            if attempt.has_consent()?
-                && attempt.load_terms()?.is_some_and(|own| own.proposal_digest == *proposal_digest)
-            {
-                return attempt.erase_consent().map(|()| true);
-            }
-        }
-        Ok(false)
     }
 
     /// Returns the network that was last saved here, which is none before its first change. A file on a
@@ -291,8 +289,8 @@ impl KeyDirectory {
         Ok(omit_damaged(self.load_transitions().map(Some))?.unwrap_or_default())
     }
 
-    /// Does nothing if the saved network has as many transitions. The server's tasks and `qcf change join`
-    /// may call it at the same time.
+    /// Does nothing if the saved network has as many transitions. The server's tasks may
+    /// call it at the same time.
     pub fn save_transitions(&self, network: &Network) -> Result<(), Error> {
         let _lock = self.acquire_lock()?;
         if self
@@ -329,37 +327,13 @@ impl KeyDirectory {
         lock.map_err(Error::wrap_io(&self.path))
     }
 
-    /// Fails if the operator consents to a reshare for an epoch after `epoch`. That proves that `epoch`
-    /// has started, even if the saved transitions are damaged.
-    pub(crate) fn check_no_later_consent(&self, epoch: u64) -> Result<(), Error> {
-        for (_, attempt) in self.list_attempts(|_| true)? {
-            if attempt.has_consent()?
-                && let Some(terms) = attempt.load_terms()?
-                && terms.epoch > epoch
-            {
-                return Err(Error::Invalid(format!(
-                    "the proposal starts epoch {epoch}, but this server consents to a reshare for \
-                     epoch {}, so the change file is outdated",
-                    terms.epoch
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    pub(crate) fn withdraw_other_consents(&self, kept: &Attempt) -> Result<(), Error> {
-        let attempts = self.list_attempts(|_| true)?;
-        let mut others = attempts.iter().filter(|(_, attempt)| attempt != kept);
-        others.try_for_each(|(_, attempt)| attempt.erase_consent())
-    }
-
     /// Fails if a server has run with this directory in a network that the founding `plan` did not
     /// create. Its vote journal and transitions would stop the new network.
     pub(crate) fn check_founding(&self, plan: &Plan) -> Result<(), Error> {
         let is_present = |path: PathBuf| path.try_exists().map_err(Error::wrap_io(&path));
         let has_served =
             is_present(self.get_vote_directory())? || is_present(self.path.join(NETWORK_FILE))?;
-        if has_served && !is_present(self.get_attempt_path(plan))? {
+        if has_served && !is_present(self.get_attempt_path(0, plan.id))? {
             return Err(Error::Invalid(format!(
                 "key_directory {} belongs to another network or to a later roster; a new network \
                  needs an empty key_directory and a new `qcf server init`",
@@ -370,11 +344,19 @@ impl KeyDirectory {
     }
 
     pub(crate) fn has_completed(&self, plan: &Plan) -> Result<bool, Error> {
-        Ok(Attempt::new(self.get_attempt_path(plan)).load_result()?.is_some())
+        Ok(self.get_attempt(0, plan.id).load_result()?.is_some())
     }
 
-    pub(crate) fn create_attempt(&self, plan: &Plan) -> Result<Attempt, Error> {
-        let path = self.get_attempt_path(plan);
+    pub(crate) fn get_attempt(&self, version: u32, name: impl Display) -> Attempt {
+        Attempt::new(self.get_attempt_path(version, name))
+    }
+
+    pub(crate) fn create_attempt(
+        &self,
+        version: u32,
+        name: impl Display,
+    ) -> Result<Attempt, Error> {
+        let path = self.get_attempt_path(version, name);
         create_private_directory(&self.path.join(ROSTER_DIRECTORY))?;
         create_private_directory(&path)?;
         Ok(Attempt::new(path))
@@ -384,12 +366,15 @@ impl KeyDirectory {
         DurableFile::new(self.path.join(name))
     }
 
-    fn get_attempt_path(&self, plan: &Plan) -> PathBuf {
-        self.path.join(ROSTER_DIRECTORY).join(format!("{}-{}", plan.get_roster_version(), plan.id))
+    fn get_attempt_path(&self, version: u32, name: impl Display) -> PathBuf {
+        self.path.join(ROSTER_DIRECTORY).join(format!("{version}-{name}"))
     }
 
     /// Returns each attempt whose roster version passes `filter`, with that version.
-    fn list_attempts(&self, filter: impl Fn(u32) -> bool) -> Result<Vec<(u32, Attempt)>, Error> {
+    pub(crate) fn list_attempts(
+        &self,
+        filter: impl Fn(u32) -> bool,
+    ) -> Result<Vec<(u32, Attempt)>, Error> {
         let parent = self.path.join(ROSTER_DIRECTORY);
         let entries = list_directory(&parent).map_err(Error::wrap_io(&parent))?;
         let parse_entry = |path: PathBuf| {

@@ -1,8 +1,8 @@
-//! The key directory and the key generation and resharing ceremony of qcf.
+//! The key directory, the key generation ceremony and the change files of qcf.
 //!
-//! [`Founding::join`] generates the master key among the servers, and [`ChangeFile::join`] reshares
-//! it to a new roster. Neither has a dealer or a coordinator. `docs/ceremony.md` describes the
-//! protocol and the files.
+//! [`Founding::join`] generates the master key among the servers, without a dealer or a coordinator.
+//! Running servers reshare it through the ledger, once a [`ChangeFile`] is approved. `docs/ceremony.md`
+//! describes the protocol and the files.
 
 mod attempt;
 mod change;
@@ -22,6 +22,7 @@ mod message;
 mod mixing_shares;
 mod plan;
 mod progress;
+mod reshare_keys;
 mod usability;
 
 pub use attempt::Terms;

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Error,
-    dkg::{Dkg, Scalar},
+    dkg::Dkg,
     key_directory::RosterKeys,
     message::{Announcement, Message, Step},
     plan::Plan,
@@ -35,7 +35,6 @@ pub(crate) struct Machine<'a> {
     identity: ed25519::SigningKey,
     signing_key: multisig::SigningKey,
     dealer_seed: Zeroizing<[u8; 32]>,
-    previous_share: Option<Scalar>,
     dkg: Dkg,
     /// Every sender and step seen so far. Later messages for the same pair are replays.
     received: BTreeSet<(usize, Step)>,
@@ -54,13 +53,11 @@ pub(crate) struct Machine<'a> {
 }
 
 impl<'a> Machine<'a> {
-    /// `seed` must be stored durably before any action is performed. `previous_share` is this
-    /// member's share of the roster that `plan` replaces, if it has one.
+    /// `seed` must be stored durably before any action is performed.
     pub fn start(
         plan: &'a Plan,
         identity: ed25519::SigningKey,
         seed: &[u8; 32],
-        previous_share: Option<Scalar>,
     ) -> Result<Self, Error> {
         let key_seed = derive_key("qcf ceremony signing key v1", seed, &[&plan.id.0]);
         let signing_key = multisig::SigningKey::generate(&mut StdRng::from_seed(*key_seed));
@@ -69,7 +66,6 @@ impl<'a> Machine<'a> {
             &identity,
             signing_key.get_public_key(),
             signing_key.prove_possession(),
-            plan.previous.is_none() || previous_share.is_some(),
         );
         let mut machine = Self {
             plan,
@@ -78,7 +74,6 @@ impl<'a> Machine<'a> {
             identity,
             signing_key,
             dealer_seed: derive_key("qcf ceremony dealer v1", seed, &[&plan.id.0]),
-            previous_share,
             received: BTreeSet::new(),
             deferred: Vec::new(),
             accepted: BTreeSet::new(),
@@ -296,10 +291,9 @@ impl<'a> Machine<'a> {
 
     fn start_dealing(&mut self) -> Result<(), Error> {
         self.broadcast_message(Message::Echo(self.announcements.values().cloned().collect()));
-        let dealers = self.plan.select_dealers(|member| self.announcements[&member].can_deal)?;
+        let dealers = self.plan.list_dealers();
         if dealers.contains(&self.own_index) {
-            let dealings =
-                self.dkg.start_dealer(&self.dealer_seed, self.previous_share.as_ref())?;
+            let dealings = self.dkg.start_dealer(&self.dealer_seed)?;
             for (recipient, dealing) in dealings {
                 self.send_message(recipient, Message::Dealing(dealing));
             }

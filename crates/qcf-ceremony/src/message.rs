@@ -42,8 +42,6 @@ pub enum Message {
 pub struct Announcement {
     pub signing_key: multisig::PublicKeyBytes,
     pub proof_of_possession: multisig::Signature,
-    /// False for a member of a reshare that is new or has lost its share.
-    pub can_deal: bool,
     signature: ed25519::Signature,
 }
 
@@ -75,11 +73,10 @@ impl Announcement {
         identity: &ed25519::SigningKey,
         signing_key: multisig::PublicKeyBytes,
         proof_of_possession: multisig::Signature,
-        can_deal: bool,
     ) -> Self {
-        let signed = (ceremony_id, signing_key, proof_of_possession, can_deal);
+        let signed = (ceremony_id, signing_key, proof_of_possession);
         let signature = identity.sign(ANNOUNCEMENT_LABEL, &signed);
-        Self { signing_key, proof_of_possession, can_deal, signature }
+        Self { signing_key, proof_of_possession, signature }
     }
 
     pub fn is_signed_by(&self, ceremony_id: &Digest, identity_key: &ed25519::PublicKey) -> bool {
@@ -92,7 +89,7 @@ impl Announcement {
         self.get_content() == other.get_content()
     }
 
-    fn get_content(&self) -> (multisig::PublicKeyBytes, multisig::Signature, bool) {
-        (self.signing_key, self.proof_of_possession, self.can_deal)
+    fn get_content(&self) -> (multisig::PublicKeyBytes, multisig::Signature) {
+        (self.signing_key, self.proof_of_possession)
     }
 }

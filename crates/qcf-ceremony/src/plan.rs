@@ -1,4 +1,4 @@
-//! What every member agrees on before a ceremony starts, and what follows from it.
+//! What every member agrees on before the founding starts, and what follows from it.
 
 use commonware_cryptography::ed25519::PublicKey;
 use qcf_crypto::{Digest, ed25519, ibe::G1Bytes};
@@ -7,19 +7,13 @@ use qcf_protocol::{Descriptor, Member, Roster, change::ENDORSEMENT_LABEL, roster
 use crate::{Error, dkg::convert_public_key, message::Announcement};
 
 pub(crate) struct Plan {
-    /// The digest of the founding file or of the proposal.
+    /// The digest of the founding file.
     pub id: Digest,
     /// The members of the new roster, by index.
     pub members: Vec<Descriptor>,
-    /// The roster whose master key is reshared. A founding has none.
-    pub previous: Option<Roster>,
 }
 
 impl Plan {
-    pub fn get_roster_version(&self) -> u32 {
-        self.previous.as_ref().map_or(0, |roster| roster.version + 1)
-    }
-
     pub fn find_member(&self, identity_key: &ed25519::PublicKey) -> Result<usize, Error> {
         self.members.iter().position(|member| member.identity_key == *identity_key).ok_or_else(
             || {
@@ -38,27 +32,10 @@ impl Plan {
         self.members.iter().map(|member| convert_public_key(&member.identity_key)).collect()
     }
 
-    /// Returns every member of a founding, and the continuing members of a reshare.
-    pub fn list_eligible_dealers(&self) -> impl Iterator<Item = usize> {
-        (0..self.members.len()).filter(|&index| {
-            let identity_key = &self.members[index].identity_key;
-            self.previous.as_ref().is_none_or(|roster| roster.find_index(identity_key).is_some())
-        })
-    }
-
-    /// Returns the first quorum of eligible members that can deal. A quorum includes more than
-    /// the fault limit of honest dealers, and the engine would use no further dealing.
-    pub fn select_dealers(&self, can_deal: impl Fn(usize) -> bool) -> Result<Vec<usize>, Error> {
-        let required =
-            self.previous.as_ref().map_or(get_quorum(self.members.len()), Roster::get_quorum);
-        let (mut dealers, others): (Vec<_>, Vec<_>) =
-            self.list_eligible_dealers().partition(|&index| can_deal(index));
-        if dealers.len() < required {
-            let without_share = others.into_iter().map(|index| self.format_member(index)).collect();
-            return Err(Error::TooFewDealers { count: dealers.len(), required, without_share });
-        }
-        dealers.truncate(required);
-        Ok(dealers)
+    /// Returns the first quorum of members. A quorum includes more than the fault limit of honest
+    /// dealers, and the engine would use no further dealing.
+    pub fn list_dealers(&self) -> Vec<usize> {
+        (0..get_quorum(self.members.len())).collect()
     }
 
     /// `announcements` are in roster order, with verified proofs of possession.
@@ -78,7 +55,7 @@ impl Plan {
             }
         };
         let members = self.members.iter().zip(announcements).map(build_member).collect();
-        Roster { version: self.get_roster_version(), polynomial, members }
+        Roster { version: 0, polynomial, members }
     }
 
     pub fn sign_endorsement(
@@ -116,5 +93,5 @@ pub(crate) fn create_test_plan(member_count: u8) -> (Plan, Vec<ed25519::SigningK
         ceremony_address: format!("ceremony-{index}.invalid:1"),
     };
     let members = identities.iter().zip(0..).map(describe).collect();
-    (Plan { id: Digest([1; 32]), members, previous: None }, identities)
+    (Plan { id: Digest([1; 32]), members }, identities)
 }

@@ -13,6 +13,7 @@ pub mod kem;
 pub mod meter;
 pub mod multisig;
 mod pairing;
+pub mod reshare;
 pub mod sealing;
 pub mod threshold;
 pub mod uniform_point;
@@ -30,4 +31,6 @@ pub enum CryptoError {
     InvalidScalar,
     #[error("signature does not verify")]
     InvalidSignature,
+    #[error("the shares do not match their commitments, or have the wrong count")]
+    InvalidSharing,
 }

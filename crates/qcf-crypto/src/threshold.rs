@@ -28,7 +28,7 @@ pub struct MasterShare(Zeroizing<[u8; 32]>);
 
 /// The coefficients of the sharing polynomial in G1, constant term first.
 #[derive(Clone, Debug)]
-pub struct PublicPolynomial(Vec<G1Affine>);
+pub struct PublicPolynomial(pub(crate) Vec<G1Affine>);
 
 /// Checks servers' key shares for one list of identities, and combines them.
 pub struct ShareVerifier {
@@ -62,12 +62,16 @@ impl MasterShare {
 
     /// Returns the compressed key shares of `identities`, concatenated.
     pub fn issue_key_shares(&self, identities: &[impl AsRef<[u8]>]) -> Zeroizing<Vec<u8>> {
-        let scalar = Scalar::from_bytes_be(&self.0).expect("the constructor checked this scalar");
+        let scalar = self.get_scalar();
         let mut bytes = Zeroizing::new(Vec::with_capacity(identities.len() * KEY_SHARE_SIZE));
         for identity in identities {
             bytes.extend((hash_identity(identity.as_ref()) * scalar).to_compressed());
         }
         bytes
+    }
+
+    pub(crate) fn get_scalar(&self) -> Scalar {
+        Scalar::from_bytes_be(&self.0).expect("the constructor checked this scalar")
     }
 }
 
@@ -81,7 +85,7 @@ impl PublicPolynomial {
     }
 
     /// Evaluates the polynomial at `share_index + 1` by Horner's rule.
-    fn evaluate(&self, share_index: u32) -> G1Affine {
+    pub(crate) fn evaluate(&self, share_index: u32) -> G1Affine {
         let x = get_evaluation_point(share_index);
         // Double-and-add over the few bits of `x` is much faster than a full-width multiplication.
         let multiply = |point: G1Projective| {
@@ -177,6 +181,7 @@ impl ShareVerifier {
         let shares = shares.get(..self.get_threshold())?;
         let coefficients =
             compute_lagrange_coefficients(shares.iter().map(|share| share.share_index));
+        let coefficients = Vec::from_iter(coefficients.iter().flat_map(Scalar::to_bytes_le));
         (0..self.get_identity_count())
             .into_par_iter()
             .map(|identity_index| {
@@ -212,7 +217,7 @@ impl Drop for SecretPoints {
     }
 }
 
-fn get_evaluation_point(share_index: u32) -> u64 {
+pub(crate) fn get_evaluation_point(share_index: u32) -> u64 {
     u64::from(share_index) + 1
 }
 
@@ -221,8 +226,10 @@ fn generate_weights(count: usize, rng: &mut impl CryptoRng) -> Vec<u8> {
     (0..count).flat_map(|_| (rng.random::<u64>() | 1).to_le_bytes()).collect()
 }
 
-/// Returns the little-endian Lagrange coefficients at 0 of distinct `share_indexes`, concatenated.
-fn compute_lagrange_coefficients(share_indexes: impl Iterator<Item = u32>) -> Vec<u8> {
+/// Returns the Lagrange coefficients at 0 of distinct `share_indexes`.
+pub(crate) fn compute_lagrange_coefficients(
+    share_indexes: impl Iterator<Item = u32>,
+) -> Vec<Scalar> {
     let points: Vec<_> =
         share_indexes.map(|share_index| Scalar::from(get_evaluation_point(share_index))).collect();
     let compute_coefficient = |point: &Scalar| {
@@ -230,11 +237,11 @@ fn compute_lagrange_coefficients(share_indexes: impl Iterator<Item = u32>) -> Ve
         let denominator: Scalar = others().map(|other| other - point).product();
         others().product::<Scalar>() * denominator.invert().expect("the points are distinct")
     };
-    points.iter().flat_map(|point| compute_coefficient(point).to_bytes_le()).collect()
+    points.iter().map(compute_coefficient).collect()
 }
 
 /// Returns the sum of `points` under `scalars`, which are little-endian and of equal size.
-fn sum_g1(points: &[blst_p1_affine], scalars: &[u8]) -> G1Affine {
+pub(crate) fn sum_g1(points: &[blst_p1_affine], scalars: &[u8]) -> G1Affine {
     let mut sum = G1Projective::identity();
     *sum.as_mut() = points.mult(scalars, scalars.len() / points.len() * 8);
     sum.into()

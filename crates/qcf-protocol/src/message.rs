@@ -6,7 +6,7 @@ use crate::{
     Change, Checkpoint, CompactTransition, Digest, FormatError, HeadProof, MailboxQuery, Nonce,
     NonceProof, ReadRequest, ReceiptProof, Submission,
     beacon::BeaconProof,
-    change::readiness::ReadinessMap,
+    change::{readiness::ReadinessMap, reshare::ReshareReport},
     codec::{check_size, to_malformed},
     constants::{
         CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
@@ -31,13 +31,16 @@ pub enum Request {
     /// send it: a client's epoch would tell it from other clients, and from cover.
     Transitions(u64),
     Registration(Box<RegistrationRequest>),
-    /// Answered with [`Response::Transitions`] once the change's epoch has started.
+    /// Answered with [`Response::Transitions`] once the change's epoch has started. A change that
+    /// needs a reshare starts that, and is answered at once with [`Response::Reshare`].
     SubmitChange(Box<Change>),
     /// Asks for the statements of the roster that the proposal with this digest would hand over to.
     Readiness(Digest),
     /// Answered with [`Response::ProbeShare`] by a server that is in this epoch.
     ProbeShare(u64),
     Mixing(Box<MixingRequest>),
+    /// Answered at once with [`Response::Reshare`].
+    Reshare,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,6 +57,8 @@ pub enum Response {
     /// The key share of [`Network::encode_probe_identity`](crate::Network::encode_probe_identity).
     ProbeShare(Vec<u8>),
     Mixing(Box<MixingResponse>),
+    /// `None` if no reshare is pending.
+    Reshare(Option<Box<ReshareReport>>),
 }
 
 /// A checkpoint with the queried mailbox's head in each retained period, oldest first.

@@ -9,6 +9,7 @@ use qcf_consensus::Inbound;
 use qcf_consensus::PeerSender;
 use qcf_protocol::{
     Network, RecordGroup, Submission,
+    change::reshare::ReshareStep,
     mixing::{HopId, Transaction},
 };
 
@@ -65,9 +66,14 @@ pub trait Hooks: Send + Sync + 'static {
         true
     }
 
-    /// Returns whether the server signs and sends this kind of invalid value when it mixes.
+    /// Returns whether the server signs and sends this kind of invalid value when it mixes or reshares.
     fn has_mixing_fault(&self, _fault: MixingFault) -> bool {
         false
+    }
+
+    /// Returns whether the server posts `step` of a reshare now.
+    fn posts_reshare_step(&self, _step: &ReshareStep) -> bool {
+        true
     }
 
     /// Returns whether the server, as the author of `hop`, leaves the rows in their order.
@@ -90,8 +96,10 @@ pub enum MixingFault {
     InvalidShares,
     InvalidPlaintexts,
     InvalidCheckShares,
-    /// Its dealings give every other server invalid shares.
+    /// Its dealings give every other server invalid shares, also of the master key.
     InvalidDealing,
+    /// As a helper in a reshare of the master key, it delivers invalid subshares.
+    InvalidDelivery,
 }
 
 /// The server as shipped.

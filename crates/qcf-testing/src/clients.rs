@@ -10,7 +10,11 @@ use qcf_protocol::{
 use qcf_server::{ReplicaHandle, Tip};
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::{cluster::Cluster, history::History, operators::set_readiness};
+use crate::{
+    cluster::Cluster,
+    history::History,
+    operators::{add_reshare_result, set_readiness},
+};
 
 const SEND_INTERVAL_MS: u64 = 200;
 const REQUEST_TIMEOUT_MS: u64 = 1500;
@@ -112,6 +116,7 @@ impl Cluster {
             self.give_consents(&change);
             let current = self.network.get_config().roster.clone();
             self.send_request(async move |replica| {
+                add_reshare_result(&mut change, &replica)?;
                 let statements = replica.list_readiness(change.proposal.compute_digest()).await;
                 set_readiness(&mut change, &current, statements.ok()?).then_some(())?;
                 replica.submit_change(Box::new(change)).await.ok().and(None)

@@ -279,7 +279,7 @@ impl Cluster {
         let config = ReplicaConfig {
             network: self.keys.network.clone(),
             identity_key: keys.identity_key.get_public_key(),
-            keys: Arc::new(SimulatedKeys::new(keys, disk.keys.clone())),
+            keys: Arc::new(SimulatedKeys::new(keys, &self.all_members, disk.keys.clone())),
             data_directory: disk.data.path().to_owned(),
             timeouts: Timeouts { round_trip: self.servers[server].round_trip },
             tuning: self.setup.tuning,

@@ -1,13 +1,17 @@
 //! The key directory of a simulated server, in memory. Every change is durable at once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
-use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
-use qcf_crypto::ed25519::SigningKey;
+use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys, Terms};
+use qcf_crypto::{Digest, ed25519::SigningKey, hash::hash_labeled, ibe::G1Bytes, multisig};
 use qcf_mixnet::KeyShares;
 use qcf_protocol::{CompactTransition, Config, Network, Roster, testing::TestServer};
 use qcf_server::replica::KeySource;
+use rand::{SeedableRng, rngs::StdRng};
 
 #[derive(Clone, Default)]
 pub struct KeyFiles {
@@ -17,23 +21,29 @@ pub struct KeyFiles {
     /// Unreadable roster keys load as absent ones.
     pub is_unreadable: bool,
     pub pending: Option<PendingHandover>,
+    /// What the server has stored for reshares in the ledger.
+    pub signing_keys: Vec<multisig::SigningKey>,
+    pub reshared_keys: Vec<(Roster, RosterKeys)>,
+    pub abandoned_proposals: BTreeSet<Digest>,
     pub mixing_shares: BTreeMap<u64, KeyShares>,
     pub restore_mark: Option<RestoreMark>,
     pub loss_height: Option<u64>,
 }
 
-/// A server has equal keys in every roster, but each version's copy is erased by itself.
+/// A server has equal keys in every endorsed roster, but each version's copy is erased by itself.
 pub struct SimulatedKeys {
     keys: RosterKeys,
+    founding_commitment: G1Bytes,
     identity: SigningKey,
     files: Arc<Mutex<KeyFiles>>,
 }
 
 impl SimulatedKeys {
-    pub fn new(server: &TestServer, files: Arc<Mutex<KeyFiles>>) -> Self {
+    pub fn new(server: &TestServer, founding_roster: &Roster, files: Arc<Mutex<KeyFiles>>) -> Self {
         let signing_key = server.signing_key.clone();
         Self {
             keys: RosterKeys { signing_key, share: server.share.into() },
+            founding_commitment: founding_roster.polynomial[1],
             identity: server.identity_key.clone(),
             files,
         }
@@ -42,12 +52,16 @@ impl SimulatedKeys {
 
 impl KeySource for SimulatedKeys {
     fn load_roster_keys(&self, roster: &Roster) -> anyhow::Result<Option<RosterKeys>> {
-        let public_key = self.keys.signing_key.get_public_key();
         let files = self.files.lock();
+        let reshared = files.reshared_keys.iter().find(|(stored, _)| stored == roster);
+        // An endorsed roster repeats the founding commitments, and a reshare draws new ones.
+        let founding = (roster.polynomial[1] == self.founding_commitment).then_some(&self.keys);
+        let Some(keys) = reshared.map(|(_, keys)| keys).or(founding) else { return Ok(None) };
+        let public_key = keys.signing_key.get_public_key();
         let has_keys = !files.is_unreadable
             && roster.version >= files.first_version
             && roster.members.iter().any(|member| member.signing_key == public_key);
-        Ok(has_keys.then(|| self.keys.clone()))
+        Ok(has_keys.then(|| keys.clone()))
     }
 
     fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()> {
@@ -56,12 +70,55 @@ impl KeySource for SimulatedKeys {
         Ok(())
     }
 
-    fn refresh_handover(
+    fn refresh_handover(&self, _: &Config, _: u64) -> anyhow::Result<Option<PendingHandover>> {
+        let files = self.files.lock();
+        let is_kept =
+            |it: &PendingHandover| !files.abandoned_proposals.contains(&it.terms.proposal_digest);
+        Ok(files.pending.clone().filter(is_kept))
+    }
+
+    fn load_identity(&self) -> anyhow::Result<SigningKey> {
+        Ok(self.identity.clone())
+    }
+
+    fn is_abandoned(&self, proposal_digest: &Digest) -> anyhow::Result<bool> {
+        Ok(self.files.lock().abandoned_proposals.contains(proposal_digest))
+    }
+
+    fn load_or_create_signing_key(
         &self,
-        _: &Config,
-        _: u64,
-    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
-        Ok(self.files.lock().pending.clone().zip(Some(self.identity.clone())))
+        terms: &Terms,
+        _: u32,
+    ) -> anyhow::Result<multisig::SigningKey> {
+        let seed = hash_labeled("signing key", &(terms, self.identity.get_public_key()));
+        let key = multisig::SigningKey::generate(&mut StdRng::from_seed(seed.0));
+        self.files.lock().signing_keys.push(key.clone());
+        Ok(key)
+    }
+
+    fn find_signing_key(
+        &self,
+        public_key: &multisig::PublicKeyBytes,
+    ) -> anyhow::Result<Option<multisig::SigningKey>> {
+        let files = self.files.lock();
+        let mut keys = files.signing_keys.iter().chain([&self.keys.signing_key]);
+        Ok(keys.find(|key| key.get_public_key() == *public_key).cloned())
+    }
+
+    fn has_saved_keys(&self, _: &Terms, roster: &Roster) -> anyhow::Result<bool> {
+        Ok(self.files.lock().reshared_keys.iter().any(|(stored, _)| stored == roster))
+    }
+
+    fn save_roster_keys(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> anyhow::Result<()> {
+        let mut files = self.files.lock();
+        files.reshared_keys.push((roster.clone(), keys.clone()));
+        files.pending = Some(PendingHandover { terms: *terms, roster: roster.clone() });
+        Ok(())
     }
 
     fn load_loss_height(&self) -> Option<u64> {

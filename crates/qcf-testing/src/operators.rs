@@ -1,15 +1,29 @@
 //! The operators' part in a change of the roster.
 
-use qcf_ceremony::{PendingHandover, Terms};
+use qcf_ceremony::{DEFAULT_PROPOSAL_LIFETIME, PendingHandover, Terms};
 use qcf_protocol::{
-    Change, Roster,
-    change::readiness::{ReadinessMap, ReadinessSubject, check_coverage},
+    Change, Handover, Roster,
+    change::{
+        readiness::{ReadinessMap, ReadinessSubject, check_coverage},
+        reshare::ReshareStage,
+    },
 };
+use qcf_server::ReplicaHandle;
 
 use crate::cluster::Cluster;
 
 impl Cluster {
-    /// Gives the consent of each member of the new roster, as `qcf change join` does.
+    /// Starts submitting a change of the roster to the servers `members`, which reshare the master key.
+    /// A later call replaces that reshare.
+    pub fn propose_reshare(&mut self, members: Vec<usize>) {
+        let mut proposal = self.create_change(Some(members)).proposal;
+        proposal.expiry_ms =
+            Some(self.get_true_time_ms() + DEFAULT_PROPOSAL_LIFETIME.as_millis() as u64);
+        let approvers = self.list_members().into_iter().map(|server| &self.keys.servers[server]);
+        self.clients.change = Some(Change::create_approved(proposal, approvers));
+    }
+
+    /// Gives each member of an endorsed roster the pending handover that a reshare would have stored.
     pub fn give_consents(&self, change: &Change) {
         let Some(handover) = &change.handover else { return };
         let terms = Terms {
@@ -28,6 +42,22 @@ impl Cluster {
         let digest = self.clients.change.as_ref().unwrap().proposal.compute_digest();
         self.get_replica(server).unwrap().list_readiness(digest).await.unwrap()
     }
+}
+
+/// Returns `None`, and requests the reshare, while `change` needs one.
+pub fn add_reshare_result(change: &mut Change, replica: &ReplicaHandle) -> Option<()> {
+    if change.needs_reshare() {
+        let digest = change.proposal.compute_digest();
+        let report = replica.get_tip()?.create_reshare_report();
+        match report.filter(|report| report.proposal_digest == digest).map(|report| report.stage) {
+            Some(ReshareStage::Finished(roster)) => {
+                change.handover = Some(Handover { roster, endorsements: Vec::new() })
+            }
+            Some(_) => return None,
+            None => return replica.request_reshare(Box::new(change.clone())).ok().and(None),
+        }
+    }
+    Some(())
 }
 
 /// Keeps the statements that say ready, and returns whether they permit the handover of `change`.

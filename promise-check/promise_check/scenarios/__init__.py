@@ -53,6 +53,7 @@ SCENARIOS = {
             period_s=periods.PERIOD_S,
         ),
         Scenario("roster", roster.replace_roster, 7, ("recovery", "proxy")),
+        Scenario("reshare", roster.reshare_beside_faults, 7, ("recovery",)),
         Scenario("links", links.use_slow_links, 4, ("proxy",)),
         Scenario("codenames", codenames.restore_threads, 4, ("restore", "recovery")),
         Scenario("lies", byzantine.apply_lying_modes, 7, (*BYZANTINE_RULES, "blocks")),

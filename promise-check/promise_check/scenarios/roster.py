@@ -35,3 +35,24 @@ def replace_roster(context: Context) -> None:
     for name, proxy in (("direct", None), ("proxied", context.create_proxy(1.0))):
         users.spawn(partial(run_conversation, context, name, proxy))
     users.join()
+
+
+def reshare_beside_faults(context: Context) -> None:
+    """Replaces a server while f others are dead, and again while f others lie."""
+    cluster, limit = context.cluster, context.cluster.fault_limit
+    absent, others = cluster.servers[:limit], cluster.servers[limit : 2 * limit]
+    replaced = cluster.servers[-1:]
+    cluster.kill(absent)
+    cluster.replace(replaced)
+    cluster.start(absent)
+    cluster.wait_until_active(cluster.servers)
+    # Every registration now needs the shares of the servers that were absent.
+    cluster.kill(others)
+    context.create_client("after-absence").register()
+    cluster.start(others)
+    cluster.wait_until_active(cluster.servers)
+    cluster.corrupt(others)
+    cluster.set_byzantine_mode("forge_dealing", "mixing_mode")
+    cluster.replace(replaced)
+    cluster.wait_until_active(cluster.servers)
+    context.create_client("after-lies").register()

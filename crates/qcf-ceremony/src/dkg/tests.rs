@@ -4,7 +4,7 @@ use crate::plan::create_test_plan;
 /// Returns member 1 of 40, and member 0's dealing for it.
 fn create_dealing() -> (Dkg, Dealing) {
     let (plan, identities) = create_test_plan(40);
-    let dealings = Dkg::new(&plan, &identities[0]).unwrap().start_dealer(&[0; 32], None).unwrap();
+    let dealings = Dkg::new(&plan, &identities[0]).unwrap().start_dealer(&[0; 32]).unwrap();
     let (_, dealing) = dealings.into_iter().find(|(recipient, _)| *recipient == 1).unwrap();
     (Dkg::new(&plan, &identities[1]).unwrap(), dealing)
 }
@@ -59,7 +59,7 @@ fn zero_oversized_and_wrong_evaluations_are_refused() {
 fn log_that_publishes_an_evaluation_is_refused() {
     let (plan, identities) = create_test_plan(4);
     let mut members: Vec<_> = identities.iter().map(|key| Dkg::new(&plan, key).unwrap()).collect();
-    let dealings = members[0].start_dealer(&[0; 32], None).unwrap();
+    let dealings = members[0].start_dealer(&[0; 32]).unwrap();
     for (player, dealing) in dealings.iter().filter(|(player, _)| *player != 3) {
         let acknowledgement = members[*player].accept_dealing(0, dealing).unwrap();
         assert_eq!(members[0].accept_acknowledgement(*player, &acknowledgement), Ok(None));

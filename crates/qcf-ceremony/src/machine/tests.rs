@@ -39,7 +39,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn start_machine(&self, member: usize, seed: u8) -> Machine<'a> {
-        Machine::start(self.plan, self.identities[member].clone(), &[seed; 32], None).unwrap()
+        Machine::start(self.plan, self.identities[member].clone(), &[seed; 32]).unwrap()
     }
 
     fn perform_actions(&mut self, member: usize) {
@@ -126,7 +126,7 @@ fn run_with_altered_messages(alter: impl Fn(&mut Message)) -> Vec<(usize, Fault)
 
 fn sign_announcement(key: multisig::PublicKeyBytes, proof: multisig::Signature) -> Announcement {
     let (plan, identities) = create_test_plan(MEMBER_COUNT as u8);
-    Announcement::sign(&plan.id, &identities[0], key, proof, true)
+    Announcement::sign(&plan.id, &identities[0], key, proof)
 }
 
 #[test]
@@ -195,7 +195,7 @@ fn invalid_messages_name_their_sender() {
     assert!(matches!(faults[..], [(0, Fault::InvalidDealerLog(_))]), "{faults:?}");
     let faults = run_with_altered_messages(|message| {
         if let Message::Echo(announcements) = message {
-            announcements[2].can_deal = false;
+            announcements[2].proof_of_possession.0[47] ^= 1;
         }
     });
     assert_eq!(faults, [(0, Fault::ForgedEcho)]);
@@ -238,7 +238,7 @@ fn member_that_announces_two_keys_is_named() {
 fn dealer_that_deals_two_polynomials_cannot_produce_a_log_and_is_named() {
     let fixture = create_test_plan(MEMBER_COUNT as u8);
     let mut dealer = Dkg::new(&fixture.0, &fixture.1[0]).unwrap();
-    let dealings = dealer.start_dealer(&[9; 32], None).unwrap();
+    let dealings = dealer.start_dealer(&[9; 32]).unwrap();
     let (_, other_dealing) = dealings.iter().find(|(recipient, _)| *recipient == 1).unwrap();
     let mut simulation = Simulation::new(&fixture, 0);
     simulation.deliver_messages(usize::MAX, |sender, recipient, message| {

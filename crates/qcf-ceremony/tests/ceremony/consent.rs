@@ -1,6 +1,6 @@
 //! Which reshare a server would hand over to, and when it erases the others.
 
-use std::{fs, thread, time::Duration};
+use std::fs;
 
 use qcf_ceremony::*;
 use qcf_protocol::{Config, Network, Roster};
@@ -18,7 +18,7 @@ fn load_pending_roster(server: &Server, config: &Config) -> Option<Roster> {
 }
 
 #[test]
-fn joining_a_retry_withdraws_the_consent_to_the_earlier_reshare() {
+fn the_latest_reshare_is_pending_unless_the_operator_has_abandoned_it() {
     let servers = create_servers(4);
     let network = run_founding(&servers);
     let (server, config) = (&servers[0], network.get_config());
@@ -26,84 +26,15 @@ fn joining_a_retry_withdraws_the_consent_to_the_earlier_reshare() {
     let first = run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
     assert_eq!(load_pending_roster(server, config).as_ref(), Some(&first));
 
-    let mut retry = propose_approved_reshare(&network, &servers);
-    let options = JoinOptions { timeout: Some(Duration::ZERO), ..server.get_options() };
-    assert_error(retry.join(&network, &server.keys, options), "timed out");
+    let retry = propose_approved_reshare(&network, &servers);
+    let digest = retry.get_proposal().compute_digest();
+    server.keys.set_abandoned(&digest, true).unwrap();
+    let second = run_reshare(&network, &retry, &servers);
     assert_eq!(load_pending_roster(server, config), None);
     assert!(server.keys.load_roster_keys(&first).unwrap().is_some());
-
-    let second = run_reshare(&network, &retry, &servers);
+    server.keys.set_abandoned(&digest, false).unwrap();
     assert_eq!(load_pending_roster(server, config).as_ref(), Some(&second));
     assert_eq!(load_pending_roster(server, &Config { epoch: 1, ..config.clone() }), None);
-    let digest = retry.get_proposal().compute_digest();
-    assert!(server.keys.withdraw_consent(&digest).unwrap());
-    assert!(!server.keys.withdraw_consent(&digest).unwrap());
-    assert_eq!(load_pending_roster(server, config), None);
-}
-
-#[test]
-fn join_that_completes_last_leaves_the_only_consent() {
-    let servers = create_servers(4);
-    let network = run_founding(&servers);
-    run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
-    let (server, second) = (&servers[0], propose_approved_reshare(&network, &servers));
-    let mut first = ChangeFile::load(&server.get_path("change.toml")).unwrap();
-    let count_files = |name| server.list_key_files().iter().filter(|it| it.ends_with(name)).count();
-    let rosters = server.get_path("keys/rosters");
-    let seed = rosters.join(format!("1-{}/seed.key", second.get_proposal().compute_digest()));
-    let join_second = |server: &Server| {
-        second.clone().join(&network, &server.keys, server.get_options()).unwrap().wait_for_peers()
-    };
-    thread::scope(|scope| {
-        let waiting = scope.spawn(|| join_second(server));
-        while !seed.try_exists().unwrap() && !waiting.is_finished() {
-            thread::sleep(Duration::from_millis(10));
-        }
-        first.join(&network, &server.keys, server.get_options()).unwrap();
-        run_concurrently(&servers[1..], join_second);
-    });
-    assert_eq!(count_files("consent"), 1);
-}
-
-#[test]
-fn join_stores_its_consent_only_with_the_lock_of_the_key_directory() {
-    let servers = create_servers(4);
-    let network = run_founding(&servers);
-    run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
-    let server = &servers[0];
-    let mut result = ChangeFile::load(&server.get_path("change.toml")).unwrap();
-    assert!(server.keys.withdraw_consent(&result.get_proposal().compute_digest()).unwrap());
-    let has_consent = || server.list_key_files().iter().any(|path| path.ends_with("consent"));
-    thread::scope(|scope| {
-        let lock = fs::File::open(server.get_path("keys")).unwrap();
-        lock.lock().unwrap();
-        scope.spawn(|| drop(result.join(&network, &server.keys, server.get_options()).unwrap()));
-        thread::sleep(Duration::from_secs(2));
-        assert!(!has_consent());
-    });
-    assert!(has_consent());
-}
-
-#[test]
-fn member_that_missed_the_result_consents_only_by_joining_with_it() {
-    let servers = create_servers(4);
-    let network = run_founding(&servers);
-    let (server, config) = (&servers[0], network.get_config());
-    let roster = run_reshare(&network, &propose_approved_reshare(&network, &servers), &servers);
-    let mut result = ChangeFile::load(&servers[1].get_path("change.toml")).unwrap();
-    let remove_key_files = |name: &str| {
-        let paths = server.list_key_files().into_iter().filter(|path| path.ends_with(name));
-        paths.for_each(|path| fs::remove_file(path).unwrap());
-    };
-    // This is the state of a member from which the last endorsement was withheld.
-    ["consent", "endorsements"].into_iter().for_each(remove_key_files);
-    assert_eq!(load_pending_roster(server, config), None);
-    result.join(&network, &server.keys, server.get_options()).unwrap().wait_for_peers();
-    assert_eq!(load_pending_roster(server, config), Some(roster));
-
-    remove_key_files("roster.key");
-    assert_eq!(load_pending_roster(server, config), None);
-    assert_error(result.join(&network, &server.keys, server.get_options()), "holds no keys");
 }
 
 #[test]
@@ -130,18 +61,14 @@ fn keys_of_a_reshare_are_erased_once_no_block_can_apply_it() {
 }
 
 #[test]
-fn operators_refuse_a_past_or_distant_expiry_and_a_stalled_ceremony_ends_at_it() {
+fn operators_refuse_a_past_or_distant_expiry() {
     let servers = create_servers(4);
     let network = run_founding(&servers);
     let propose_until = |expiry_ms| propose_roster_until(&network, &servers, expiry_ms).unwrap();
     let distant = propose_until(compute_expiry_ms(MAX_PROPOSAL_LIFETIME) + 3_600_000);
     assert_error(distant.approve(&network, &servers[0].operator), "the limit is 2592000 s");
 
-    let mut file = propose_until(compute_expiry_ms(Duration::from_secs(3)));
-    add_approvals(&mut file, &network, &servers[..3]);
-    let mut join = || file.join(&network, &servers[0].keys, JoinOptions::new(servers[0].listen));
-    assert_error(join(), "timed out");
-    assert_error(join(), "the proposal expired");
+    let file = propose_until(compute_expiry_ms(Default::default()) - 1000);
     assert_error(file.approve(&network, &servers[3].operator), "the proposal expired");
 }
 

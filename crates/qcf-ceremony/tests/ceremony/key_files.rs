@@ -98,9 +98,7 @@ fn failed_erasure_of_an_expired_reshare_keeps_its_terms_for_the_next() {
     let network = run_founding(&servers);
     let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers);
-    run_concurrently(&servers, |server| {
-        file.clone().join(&network, &server.keys, server.get_options()).unwrap().wait_for_peers();
-    });
+    crate::reshare::run_reshare(&network, &file, &servers);
     let server = &servers[0];
     let terms = server.list_key_files().into_iter().find(|path| path.ends_with("terms")).unwrap();
     let half_path = PathBuf::from_iter(vec!["x".repeat(250); 9]);

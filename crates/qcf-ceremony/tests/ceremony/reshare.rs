@@ -1,90 +1,72 @@
-use std::{fs, time::Instant};
+//! The key directory through a reshare. The simulation of `qcf-server` tests the reshare itself.
 
-use blstrs::{G1Projective, Scalar};
-use group::{Group, ff::Field};
+use std::fs;
+
 use qcf_ceremony::*;
 use qcf_protocol::{Network, Roster};
 
 use crate::fixture::*;
 
-/// An evaluation point and the share at it.
-type Share = (Scalar, Scalar);
+pub fn get_terms(file: &ChangeFile) -> Terms {
+    let proposal = file.get_proposal();
+    let expiry_ms = proposal.expiry_ms.unwrap();
+    Terms { proposal_digest: proposal.compute_digest(), epoch: proposal.epoch, expiry_ms }
+}
 
+/// Stores what `servers` would as members that announce and then open a share. The shares are arbitrary.
 pub fn run_reshare(network: &Network, file: &ChangeFile, servers: &[Server]) -> Roster {
-    let mut changes = run_concurrently(servers, |server| {
-        let mut file = file.clone();
-        file.join(network, &server.keys, server.get_options()).unwrap().wait_for_peers();
-        file.save(&server.get_path("change.toml")).unwrap();
-        fs::read(server.get_path("change.toml")).unwrap()
-    });
-    changes.dedup();
-    assert_eq!(changes.len(), 1);
-    let file = ChangeFile::load(&servers[0].get_path("change.toml")).unwrap();
-    let change = file.build_change(network).unwrap();
-    // A remembered success must not cover a change that differs only in a signature.
-    let mut forged = change.clone();
-    forged.handover.as_mut().unwrap().endorsements.swap(0, 1);
-    assert!(forged.verify_authorization(network).is_err());
-    change.handover.unwrap().roster
+    let (terms, mut roster) = (get_terms(file), network.get_config().roster.clone());
+    roster.version += 1;
+    let create_key =
+        |it: &Server| it.keys.load_or_create_signing_key(&terms, roster.version).unwrap();
+    let signing_keys = Vec::from_iter(servers.iter().map(create_key));
+    for (member, key) in roster.members.iter_mut().zip(&signing_keys) {
+        (member.signing_key, member.proof_of_possession) =
+            (key.get_public_key(), key.prove_possession());
+    }
+    for (server, signing_key) in servers.iter().zip(signing_keys) {
+        let keys = RosterKeys { signing_key, share: rand::random::<[u8; 32]>().into() };
+        server.keys.save_roster_keys(&terms, &roster, &keys).unwrap();
+    }
+    roster
 }
 
-fn load_shares(servers: &[Server], roster: &Roster) -> Vec<Share> {
-    let load_share = |(server, member): (&Server, &qcf_protocol::Member)| {
-        let keys = server.keys.load_roster_keys(roster).unwrap().unwrap();
-        let point = Scalar::from(u64::from(member.share_index) + 1);
-        (point, Scalar::from_bytes_be(&keys.share).unwrap())
-    };
-    servers.iter().zip(&roster.members).map(load_share).collect()
-}
-
-/// Interpolates at 0 through the first share for each evaluation point.
-fn derives_master_key(roster: &Roster, candidates: &[Share]) -> bool {
-    let mut shares = candidates.to_vec();
-    shares.sort_by_key(|(point, _)| *point);
-    shares.dedup_by_key(|(point, _)| *point);
-    let compute_term = |(point, share): &Share| -> Scalar {
-        let others = shares.iter().filter(|(other, _)| other != point);
-        others.map(|(other, _)| other * (other - point).invert().unwrap()).product::<Scalar>()
-            * share
-    };
-    let secret: Scalar = shares.iter().map(compute_term).sum();
-    (G1Projective::generator() * secret).to_compressed() == roster.polynomial[0].0
-}
-
+/// It has announced a signing key in the first case, and keeps its earlier one in the second.
 #[test]
-fn replacing_13_of_40_keeps_the_master_key_and_makes_old_shares_useless() {
-    let mut servers = create_servers(40);
-    let start_time = Instant::now();
+fn member_that_missed_the_handover_erases_its_old_share_and_keeps_the_key_that_opens_the_new_one() {
+    let servers = create_servers(4);
     let network = run_founding(&servers);
-    eprintln!("founding: {:?}", start_time.elapsed());
-    let old_roster = &network.get_config().roster;
-    let old_shares = load_shares(&servers, old_roster);
-    for (index, server) in servers[..13].iter_mut().enumerate() {
-        *server = Server::create(&format!("replacement-{index}"));
-    }
-    let mut file = propose_roster(&network, &servers).unwrap();
-    add_approvals(&mut file, &network, &servers[13..]);
-    let start_time = Instant::now();
-    let roster = run_reshare(&network, &file, &servers);
-    eprintln!("reshare: {:?}", start_time.elapsed());
-    let new_shares = load_shares(&servers, &roster);
-
-    assert!(derives_master_key(&roster, &old_shares[..27]));
-    assert!(derives_master_key(&roster, &new_shares[..27]));
-    assert!(derives_master_key(&roster, &new_shares[13..]));
-    // The 26 new shares are those at points where the attacker has no old share.
-    let seized = &old_shares[..13];
-    let is_unseized = |(point, _): &Share| seized.iter().all(|(other, _)| other != point);
-    let leaked: Vec<_> = new_shares.iter().copied().filter(is_unseized).take(26).collect();
-    for old_count in 0..=13 {
-        for new_count in [26, 26.min(27 - old_count)] {
-            let mixed = [&seized[..old_count], &leaked[..new_count]].concat();
-            assert!(!derives_master_key(&roster, &mixed), "{old_count} old, {new_count} new");
+    let (old, terms) =
+        (&network.get_config().roster, get_terms(&propose_roster(&network, &servers).unwrap()));
+    for (index, server) in servers[..2].iter().enumerate() {
+        let old_keys = server.keys.load_roster_keys(old).unwrap().unwrap();
+        let announced = server.keys.load_or_create_signing_key(&terms, 1).unwrap();
+        let repeated = server.keys.load_or_create_signing_key(&terms, 1).unwrap();
+        assert_eq!(announced.get_public_key(), repeated.get_public_key());
+        let mut keys = [announced, old_keys.signing_key];
+        keys.rotate_left(index);
+        let [listed, unlisted] = keys;
+        let mut roster = old.clone();
+        roster.members[index].signing_key = listed.get_public_key();
+        for version in [1, 1, 2] {
+            roster.version = version;
+            server.keys.erase_retired_keys(&roster).unwrap();
+            assert!(
+                !server.has_on_disk(&old_keys.share) && !server.has_on_disk(&unlisted.to_bytes())
+            );
+            assert!(server.keys.find_signing_key(&listed.get_public_key()).unwrap().is_some());
         }
-    }
-    assert!(old_shares.iter().all(|old| new_shares.iter().all(|new| old.1 != new.1)));
-    for (old, new) in old_roster.members.iter().zip(&roster.members) {
-        assert_ne!(old.signing_key, new.signing_key);
+        let keys = RosterKeys { signing_key: listed.clone(), share: [7; 32].into() };
+        assert!(!server.keys.has_saved_keys(&terms, &roster).unwrap());
+        server.keys.save_roster_keys(&terms, &roster, &keys).unwrap();
+        server.keys.erase_retired_keys(&roster).unwrap();
+        assert!(server.keys.has_saved_keys(&terms, &roster).unwrap());
+        assert!(!server.list_key_files().iter().any(|path| path.ends_with("signing.key")));
+
+        roster.version = 3;
+        roster.members.remove(index);
+        server.keys.erase_retired_keys(&roster).unwrap();
+        assert!(!server.has_on_disk(&listed.to_bytes()) && !server.has_on_disk(&[7; 32]));
     }
 }
 
@@ -142,50 +124,15 @@ fn handover_erases_retired_keys_and_abandoned_attempts() {
 }
 
 #[test]
-fn reshare_repairs_lost_and_damaged_shares_up_to_the_fault_limit() {
+fn a_quorum_of_the_current_servers_must_stay() {
     let servers = create_servers(7);
-    let network = run_founding(&servers);
-    fs::remove_dir_all(servers[0].get_path("keys/rosters")).unwrap();
-    let key_file =
-        servers[1].list_key_files().into_iter().find(|path| path.ends_with("roster.key"));
-    fs::write(key_file.unwrap(), [7; 100]).unwrap();
-    assert_error(servers[1].keys.load_roster_keys(&network.get_config().roster), "checksum");
-    let mut file = propose_roster(&network, &servers).unwrap();
-    add_approvals(&mut file, &network, &servers[..5]);
-    let roster = run_reshare(&network, &file, &servers);
-    assert!(derives_master_key(&roster, &load_shares(&servers, &roster)[..5]));
-
-    fs::remove_dir_all(servers[2].get_path("keys/rosters")).unwrap();
-    let mut file = propose_roster(&network, &servers).unwrap();
-    add_approvals(&mut file, &network, &servers[..5]);
-    // A member that misses an announcement when the first one exits waits until its timeout.
-    let messages = run_concurrently(&servers, |server| {
-        let options = JoinOptions {
-            timeout: Some(std::time::Duration::from_secs(30)),
-            ..server.get_options()
-        };
-        file.clone().join(&network, &server.keys, options).err().unwrap().to_string()
-    });
-    let expected = "has 4; no share on: server-0 (0), server-1 (1), server-2 (2)";
-    assert!(messages.iter().any(|message| message.contains(expected)), "{messages:?}");
-}
-
-#[test]
-fn reshare_can_change_the_threshold() {
-    let mut servers = create_servers(7);
     let network = run_founding(&servers[..4]);
-    let mut file = propose_roster(&network, &servers).unwrap();
-    add_approvals(&mut file, &network, &servers[..3]);
-    let roster = run_reshare(&network, &file, &servers);
-    let shares = load_shares(&servers, &roster);
-    assert!(derives_master_key(&roster, &shares[2..]));
-    assert!(!derives_master_key(&roster, &shares[3..]));
-    servers.drain(..2);
-    assert_error(propose_roster(&network, &servers), "only 2 current servers stay");
+    propose_roster(&network, &servers[1..]).unwrap();
+    assert_error(propose_roster(&network, &servers[2..]), "only 2 current servers stay");
 }
 
 #[test]
-fn nothing_is_dealt_without_a_quorum_of_current_operators() {
+fn no_change_is_built_without_a_quorum_of_current_operators() {
     let servers = create_servers(5);
     let network = run_founding(&servers[..4]);
     let mut file = propose_roster(&network, &servers).unwrap();
@@ -195,10 +142,9 @@ fn nothing_is_dealt_without_a_quorum_of_current_operators() {
     let other = propose_roster(&network, &servers).unwrap();
     let misplaced = other.approve(&network, &servers[2].operator).unwrap();
     assert_error(file.add_approval(&network, misplaced), "for another proposal");
-    let result = file.join(&network, &servers[0].keys, servers[0].get_options());
-    assert_error(result, "2 of the 3 approvals");
+    assert_error(file.build_change(&network), "2 of the 3 approvals");
     add_approvals(&mut file, &network, &servers[2..3]);
-    assert_error(file.build_change(&network), "no result");
+    assert!(file.build_change(&network).unwrap().needs_reshare());
     let proposal = file.get_proposal().clone();
     let unproven =
         ChangeFile::propose(&network, 0, proposal.parameters, proposal.descriptors, Vec::new());

@@ -4,7 +4,7 @@ use std::fs;
 
 use qcf_ceremony::*;
 use qcf_protocol::{
-    Address, Config, Layout, Network, Nonce, Parameters, SlotSettings,
+    Address, Config, Handover, Layout, Network, Nonce, Parameters, SlotSettings,
     change::readiness::{MemberState, Readiness, ReadinessSubject},
     codec,
     constants::MAX_CHANGE_SIZE,
@@ -91,9 +91,9 @@ fn largest_accepted_list_of_desks_leaves_room_for_a_reshare_and_for_its_removal(
 
     let mut file = propose_roster(&network, &servers).unwrap();
     add_approvals(&mut file, &network, &servers);
-    run_reshare(&network, &file, &servers);
-    let file = ChangeFile::load(&servers[0].get_path("change.toml")).unwrap();
+    let roster = run_reshare(&network, &file, &servers);
     let mut change = file.build_change(&network).unwrap();
+    change.handover = Some(Handover { roster, endorsements: Vec::new() });
     let state = MemberState::Ready { time_ms: 0, run_nonce: Nonce([0; 32]) };
     let readiness = Readiness { state, signature: change.approvals[&0] };
     change.readiness = (0..4).map(|index| (index, readiness)).collect();
@@ -127,8 +127,8 @@ fn reshare_is_accepted_exactly_if_its_handover_fits() {
     let mut file = propose_reshare(padding_size).unwrap();
     add_approvals(&mut file, &network, &servers);
     let roster = run_reshare(&network, &file, &servers);
-    let file = ChangeFile::load(&servers[0].get_path("change.toml")).unwrap();
     let mut change = file.build_change(&network).unwrap();
+    change.handover = Some(Handover { roster: roster.clone(), endorsements: Vec::new() });
     let subject = ReadinessSubject::new(change.proposal.compute_digest(), &roster);
     let state = MemberState::Ready { time_ms: 0, run_nonce: Nonce([0; 32]) };
     let sign_statement = |it: &Server| subject.sign(&it.keys.load_identity().unwrap(), state);
@@ -203,8 +203,4 @@ fn key_directory_is_refused_unless_it_is_empty_or_has_keys_of_the_network() {
     keys.check_network(&second).unwrap();
     save_network(&servers[0].get_path("keys/network.toml"), &second).unwrap();
     assert_error(keys.check_network(&network), "network.toml belongs to another network");
-
-    fs::create_dir(keys.get_vote_directory()).unwrap();
-    let mut file = propose_roster(&network, &servers).unwrap();
-    assert_error(file.join(&network, keys, servers[0].get_options()), "to another network");
 }

@@ -14,6 +14,7 @@ use qcf::runtime::get_unix_time_ms;
 use qcf_consensus::{Inbound, PeerSender};
 use qcf_protocol::{
     Network, RecordGroup, Submission,
+    change::reshare::ReshareStep,
     mixing::{HopId, Transaction, get_threshold},
 };
 use qcf_server::{Handler, Hooks, InitialLogs, Ledger, MixingFault, ReplicaHandle};
@@ -59,6 +60,10 @@ impl LabHooks {
 impl Hooks for LabHooks {
     fn has_mixing_fault(&self, fault: MixingFault) -> bool {
         self.mixing.has_mixing_fault(fault)
+    }
+
+    fn posts_reshare_step(&self, _step: &ReshareStep) -> bool {
+        true
     }
 
     fn keeps_row_order(&self, network: &Network, hop: &HopId) -> bool {

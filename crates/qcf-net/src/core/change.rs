@@ -1,6 +1,9 @@
 //! Submitting an operators' change of the roster or the parameters.
 
-use qcf_protocol::{Change, Config, Digest, Request, Response, change::readiness::ReadinessMap};
+use qcf_protocol::{
+    Change, Config, Digest, Request, Response,
+    change::{readiness::ReadinessMap, reshare::ReshareReport},
+};
 
 use super::{
     Fault, Operation, TimeoutError,
@@ -32,6 +35,23 @@ impl Operation {
             Ok(self.get_network().build_config(epoch)?)
         };
         Ok(self.run_hedged("the transition to the new epoch", COMMIT_DELAY, attempt).await?.1)
+    }
+
+    /// Returns one server's view of the pending reshare, which is not verified. With `change`, that
+    /// server first requests the reshare that it needs.
+    pub async fn fetch_reshare_report(
+        &self,
+        change: Option<&Change>,
+    ) -> Result<Option<ReshareReport>, TimeoutError> {
+        let request =
+            &change.map_or(Request::Reshare, |it| Request::SubmitChange(it.clone().into()));
+        let attempt = |server| async move {
+            match self.call(server, request).await? {
+                Response::Reshare(report) => Ok(report.map(|report| *report)),
+                _ => Err(Fault::UNEXPECTED_RESPONSE),
+            }
+        };
+        Ok(self.run_hedged("the state of the reshare", READ_DELAY, attempt).await?.1)
     }
 
     /// Returns one server's list of statements on the handover of the proposal `digest`. It is not

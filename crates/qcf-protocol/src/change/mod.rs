@@ -2,6 +2,7 @@
 
 pub mod encoding;
 pub mod readiness;
+pub mod reshare;
 #[cfg(feature = "testing")]
 mod testing;
 
@@ -18,6 +19,7 @@ use crate::{
     constants::{MAX_CHANGE_SIZE, MAX_SLOT_HISTORY_SIZE},
     error::{Field, require, require_equal},
     mixing::MixingError,
+    roster::validate_descriptors,
 };
 
 /// An operator key signs [`Proposal::compute_digest`] under this label.
@@ -61,6 +63,14 @@ pub enum ChangeError {
     TooFewReady { count: usize, required: usize },
     #[error("a member was ready until {deadline_ms} ms, and the agreed time is {time_ms} ms")]
     ReadinessExpired { deadline_ms: u64, time_ms: u64 },
+    #[error("the pending reshare expires at {expiry_ms} ms, and only a later proposal replaces it")]
+    ResharePending { expiry_ms: u64 },
+    #[error("the reshare is not at this step")]
+    WrongReshareStep,
+    #[error("the complaint does not prove that dealer {dealer} sent an invalid row")]
+    FalseComplaint { dealer: ServerIndex },
+    #[error("the roster of the handover is not the result of the pending reshare")]
+    NotReshared,
 }
 
 /// What the operators approve.
@@ -70,21 +80,22 @@ pub struct Proposal {
     pub network_id: Digest,
     /// The epoch that this change starts.
     pub epoch: u64,
-    /// Random, so that a retry is another proposal with a ceremony of its own.
+    /// Random, so that a retry is another proposal with a reshare of its own.
     pub attempt: Digest,
     /// The latest agreed time of a block that applies it. `None` marks version 1.
     pub expiry_ms: Option<u64>,
     pub parameters: Parameters,
-    /// The servers of the next roster, which a ceremony reshares to. `None` keeps the roster and
+    /// The servers of the next roster, to which the master key is reshared. `None` keeps the roster and
     /// its keys.
     pub descriptors: Option<Vec<Descriptor>>,
 }
 
-/// The roster that a ceremony produced. An endorsement says that its member has stored its keys.
+/// The roster that a founding or a reshare produced.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Handover {
     pub roster: Roster,
-    /// One for each member of `roster`, by index.
+    /// Empty if the ledger has produced `roster`. After a founding, or a reshare of a release up to 0.3,
+    /// each member has signed that it has stored its keys.
     pub endorsements: Vec<ed25519::Signature>,
 }
 
@@ -182,6 +193,12 @@ impl Change {
         self.proposal.get_version() == 1
     }
 
+    /// Returns whether this is a change of the roster that lacks the result of its reshare. No block
+    /// applies it, and submitting it starts the reshare.
+    pub fn needs_reshare(&self) -> bool {
+        self.proposal.descriptors.is_some() && self.handover.is_none()
+    }
+
     /// Returns the latest agreed time of a block that holds this change. It is 0 for version 1.
     pub fn get_deadline_ms(&self) -> u64 {
         let deadlines = self.readiness.values().filter_map(|readiness| readiness.get_deadline_ms());
@@ -214,32 +231,41 @@ impl Change {
     /// Checks the rules that do not depend on the time of the block.
     ///
     /// It verifies one Ed25519 signature for each approval, endorsement and statement. The pairing
-    /// checks of a new roster need all endorsements, and `network` remembers their success.
+    /// checks of a new roster need all of those, and `network` remembers their success.
     pub fn verify(&self, network: &Network) -> Result<(), VerifyError> {
-        let Some(Handover { roster, .. }) = self.handover.as_ref().filter(|_| !self.is_legacy())
-        else {
-            require(
-                self.readiness.is_empty(),
-                ChangeError::UnexpectedReadiness { count: self.readiness.len() },
-            )?;
-            return self.verify_authorization(network);
-        };
+        let has_handover = self.handover.is_some();
+        require(!self.needs_reshare(), ChangeError::HandoverMismatch { has_handover })?;
         self.verify_authorization(network)?;
-        check_coverage(&self.readiness, &network.get_config().roster, roster)?;
-        let subject = ReadinessSubject::new(self.proposal.compute_digest(), roster);
-        for (&index, readiness) in &self.readiness {
-            subject.verify(roster, index, readiness)?;
+        let Some(handover) = &self.handover else { return Ok(()) };
+        let roster = &handover.roster;
+        if !self.is_legacy() {
+            check_coverage(&self.readiness, &network.get_config().roster, roster)?;
+            let subject = ReadinessSubject::new(self.proposal.compute_digest(), roster);
+            for (&index, readiness) in &self.readiness {
+                subject.verify(roster, index, readiness)?;
+            }
         }
-        Ok(())
+        network.validate_next_roster(roster)
     }
 
-    /// Verifies what a change file holds: everything but `readiness`.
+    /// Verifies what a change file holds: everything but the statements and the keys of a new roster.
+    /// The change may still need its reshare.
     pub fn verify_authorization(&self, network: &Network) -> Result<(), VerifyError> {
-        let size = encode(self).len();
-        if size > MAX_CHANGE_SIZE {
-            return Err(ChangeError::TooLarge { size }.into());
+        let (size, count) = (encode(self).len(), self.readiness.len());
+        require(size <= MAX_CHANGE_SIZE, ChangeError::TooLarge { size })?;
+        let has_statements = self.handover.is_some() && !self.is_legacy();
+        require(count == 0 || has_statements, ChangeError::UnexpectedReadiness { count })?;
+        self.proposal.verify_approvals(network, &self.approvals)?;
+        match (&self.proposal.descriptors, &self.handover) {
+            (None, None) => {}
+            (None, Some(_)) => {
+                return Err(ChangeError::HandoverMismatch { has_handover: true }.into());
+            }
+            (Some(descriptors), None) => validate_descriptors(descriptors)?,
+            (Some(descriptors), Some(handover)) => {
+                handover.verify(&self.proposal, descriptors, network)?
+            }
         }
-        self.verify_signatures(network)?;
         network.check_next_config(&self.build_config(network, SlotHistory::default()))
     }
 
@@ -253,27 +279,19 @@ impl Change {
             slot_history,
         }
     }
-
-    fn verify_signatures(&self, network: &Network) -> Result<(), VerifyError> {
-        self.proposal.verify_approvals(network, &self.approvals)?;
-        match (&self.proposal.descriptors, &self.handover) {
-            (None, None) => Ok(()),
-            (Some(descriptors), Some(handover)) => {
-                handover.verify(&self.proposal.compute_digest(), descriptors, network)
-            }
-            _ => {
-                Err(ChangeError::HandoverMismatch { has_handover: self.handover.is_some() }.into())
-            }
-        }
-    }
 }
 
 impl Handover {
-    /// Verifies that this is a valid roster of `descriptors`, that it follows the latest one of
-    /// `network`, and that every member has endorsed it.
-    pub fn verify(
+    /// A block takes a roster without endorsements only if it is the result of the pending reshare.
+    pub fn is_endorsed(&self) -> bool {
+        !self.endorsements.is_empty()
+    }
+
+    /// Verifies that this is a roster of `descriptors` that follows the latest one of `network`, and that
+    /// every member has endorsed it, if any has.
+    fn verify(
         &self,
-        proposal_digest: &Digest,
+        proposal: &Proposal,
         descriptors: &[Descriptor],
         network: &Network,
     ) -> Result<(), VerifyError> {
@@ -287,11 +305,13 @@ impl Handover {
             self.roster.version,
             network.get_config().roster.version + 1,
         )?;
-        require_equal(Field::EndorsementCount, self.endorsements.len(), members.len())?;
-        let message = (proposal_digest, self.roster.compute_digest());
+        if self.is_endorsed() || proposal.get_version() == 1 {
+            require_equal(Field::EndorsementCount, self.endorsements.len(), members.len())?;
+        }
+        let message = (proposal.compute_digest(), self.roster.compute_digest());
         for (descriptor, endorsement) in descriptors.iter().zip(&self.endorsements) {
             descriptor.identity_key.verify(ENDORSEMENT_LABEL, &message, endorsement)?;
         }
-        network.validate_next_roster(&self.roster)
+        Ok(())
     }
 }

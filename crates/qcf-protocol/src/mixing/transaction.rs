@@ -21,8 +21,9 @@ use super::{
     MAX_BLOCK_TRANSACTIONS_SIZE, get_threshold,
 };
 use crate::{
-    Change, Network, Record, Roster, ServerIndex, Signers, VerifyError, codec::read_list,
-    constants::MAX_SERVER_COUNT, error::require, registration::Revocation,
+    Change, Network, Record, Roster, ServerIndex, Signers, VerifyError,
+    change::reshare::SignedReshareStep, codec::read_list, constants::MAX_SERVER_COUNT,
+    error::require, registration::Revocation,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +35,9 @@ pub enum Transaction {
     /// A valid change of the roster. It starts the reshares that a block needs to apply that change.
     Handover(Box<Change>),
     Revocation(Box<Revocation>),
+    /// An approved change of the roster without a handover. It starts the reshare of the master key.
+    Reshare(Box<Change>),
+    ReshareStep(Box<SignedReshareStep>),
 }
 
 /// Names one hop of a batch. The index after the last hop stands for the batch's decryption.

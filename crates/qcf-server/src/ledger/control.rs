@@ -16,7 +16,7 @@ use qcf_protocol::{
     registration::RevocationList,
 };
 
-use super::{MixingState, beacons::Beacons};
+use super::{MixingState, beacons::Beacons, reshare::Reshares};
 
 /// Starts the encoding of a state with pass counts. No allowance has this time, so a state without
 /// them keeps the encoding, and so the digest, that earlier releases gave it.
@@ -25,6 +25,8 @@ const PASS_COUNTS_MARKER: u64 = u64::MAX;
 const BEACONS_MARKER: u64 = u64::MAX - 1;
 /// The same for a state with mixing, which the encoding of the other fields follows.
 const MIXING_MARKER: u64 = u64::MAX - 2;
+/// The same for a state with reshares, which precede everything else.
+const RESHARES_MARKER: u64 = u64::MAX - 9;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Control {
@@ -36,6 +38,7 @@ pub struct Control {
     pass_counts: Vec<(u64, u64)>,
     /// `None` until the first block under parameters of version 4.
     pub mixing: Option<MixingState>,
+    pub reshares: Reshares,
 }
 
 impl Control {
@@ -94,7 +97,11 @@ impl Control {
     }
 
     fn hash_state(&self) -> (Digest, Option<MixingView>) {
-        let digest = hash_labeled("qcf-v1-control", &WithoutMixing(self));
+        let mut digest = hash_labeled("qcf-v1-control", &WithoutMixing(self));
+        if !self.reshares.is_empty() {
+            digest =
+                hash_labeled("qcf-v3-reshare-control", &(digest, self.reshares.compute_digest()));
+        }
         let view = self.mixing.as_ref().map(|mixing| mixing.create_view(digest));
         (view.as_ref().map_or(digest, MixingView::compute_digest), view)
     }
@@ -106,6 +113,9 @@ impl Control {
 
 impl BorshSerialize for Control {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.reshares.is_empty() {
+            (RESHARES_MARKER, &self.reshares).serialize(writer)?;
+        }
         if let Some(mixing) = &self.mixing {
             (MIXING_MARKER, mixing).serialize(writer)?;
         }
@@ -117,8 +127,14 @@ struct WithoutMixing<'a>(&'a Control);
 
 impl BorshSerialize for WithoutMixing<'_> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Control { overall_allowance_full_us, penalties, beacons, pass_counts, mixing: _ } =
-            self.0;
+        let Control {
+            overall_allowance_full_us,
+            penalties,
+            beacons,
+            pass_counts,
+            mixing: _,
+            reshares: _,
+        } = self.0;
         if beacons.get_latest_digest().is_some() {
             (BEACONS_MARKER, beacons, pass_counts).serialize(writer)?;
         } else if !pass_counts.is_empty() {
@@ -130,7 +146,11 @@ impl BorshSerialize for WithoutMixing<'_> {
 
 impl BorshDeserialize for Control {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (mixing, prefix) = match read_value(reader)? {
+        let (reshares, prefix) = match read_value(reader)? {
+            RESHARES_MARKER => (read_value(reader)?, read_value(reader)?),
+            prefix => (Reshares::default(), prefix),
+        };
+        let (mixing, prefix) = match prefix {
             MIXING_MARKER => (Some(read_value(reader)?), read_value(reader)?),
             prefix => (None, prefix),
         };
@@ -145,6 +165,7 @@ impl BorshDeserialize for Control {
             beacons,
             pass_counts,
             mixing,
+            reshares,
         })
     }
 }

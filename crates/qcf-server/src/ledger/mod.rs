@@ -12,6 +12,7 @@ pub mod mixing;
 #[cfg(test)]
 mod pass_tests;
 mod record_index;
+pub mod reshare;
 #[cfg(test)]
 mod retention_tests;
 mod summary;
@@ -36,6 +37,7 @@ use qcf_protocol::{
 pub use record_index::{
     IndexChecksum, IndexEntry, IndexKey, IndexUpdate, RecordIndex, RecordKey, to_record_key,
 };
+use reshare::Reshares;
 pub use summary::Summary;
 
 /// Cloning shares every period, and a block copies only the periods that it writes to.
@@ -151,6 +153,10 @@ impl Ledger {
         self.control.get_revocations()
     }
 
+    pub fn get_reshares(&self) -> &Reshares {
+        &self.control.reshares
+    }
+
     /// Checks that a block at `time_ms` may apply `transaction` to this state, whose index
     /// `find_position` reads. Returns what its proofs must be verified against.
     pub fn check_transaction(
@@ -160,6 +166,19 @@ impl Ledger {
         transaction: &Transaction,
         find_position: impl Fn(&RecordKey, u32) -> Option<u64>,
     ) -> Result<ProofContext, Invalid> {
+        let reshares = self.get_reshares();
+        match transaction {
+            Transaction::Reshare(change) => {
+                return reshares
+                    .check_request(network, time_ms, change)
+                    .map(|()| ProofContext::Roster);
+            }
+            Transaction::ReshareStep(signed) => {
+                return reshares.check_step(network, signed).map(ProofContext::Reshare);
+            }
+            Transaction::Handover(change) => reshares.check_handover(change)?,
+            _ => {}
+        }
         let mixing = self.get_mixing().ok_or(MixingError::NotEnabled)?;
         let context = mixing.check_transaction(network, time_ms, transaction)?;
         for key in transaction.list_envelopes().iter().map(Envelope::compute_key) {

@@ -7,7 +7,10 @@ use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
     AttestationProof, Change, Checkpoint, CompactTransition, Digest, FreshnessProof, Heads, LogId,
     MailboxQuery, Network, Nonce, NonceProof, Page, PageRequest, Rejection, ServerIndex,
-    archive::is_deleted, beacon::BeaconProof, change::readiness::ReadinessMap, mixing::Transaction,
+    archive::is_deleted,
+    beacon::BeaconProof,
+    change::{readiness::ReadinessMap, reshare::ReshareReport},
+    mixing::Transaction,
 };
 use qcf_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -61,11 +64,29 @@ pub(super) enum Command {
     ListReadiness(Digest, oneshot::Sender<ReadinessMap>),
     /// A verified network, whose latest epoch may be later than the replica's.
     AdoptNetwork(Box<Network>),
+    /// The key directory has gained the keys of the current roster.
+    ReloadKeys,
 }
 
 impl Tip {
     pub fn get_beacon_proof(&self) -> Option<BeaconProof> {
         self.ledger.beacon_proof
+    }
+
+    /// Returns whether the ledger has reached the latest configuration of the network.
+    pub(crate) fn is_in_latest_epoch(&self) -> bool {
+        self.network.get_config_digest(self.network.get_config().epoch)
+            == Ok(self.ledger.config_digest)
+    }
+
+    /// Returns whether the rules permit `transaction`, which holds no envelope, on this state.
+    pub(crate) fn takes_transaction(&self, transaction: &Transaction) -> bool {
+        let Self { network, ledger, .. } = self;
+        ledger.check_transaction(network, ledger.time_ms, transaction, |_, _| None).is_ok()
+    }
+
+    pub fn create_reshare_report(&self) -> Option<ReshareReport> {
+        self.ledger.get_reshares().create_report()
     }
 
     /// Returns what a state transfer starts from.
@@ -175,6 +196,7 @@ impl ReplicaHandle {
         if tip.network.get_transition(epoch).is_none() {
             let is_valid = !change.is_legacy()
                 && change.check_time(&tip.network, tip.ledger.time_ms).is_ok()
+                && tip.ledger.get_reshares().check_handover(&change).is_ok()
                 && change.verify(&tip.network).is_ok();
             if !is_valid {
                 return Err(Rejection::Invalid);
@@ -187,6 +209,11 @@ impl ReplicaHandle {
         }
         let tip = self.wait_for_tip(|tip| tip.network.get_config().epoch >= epoch).await?;
         tip.network.get_transition(epoch).ok_or(Rejection::Invalid)
+    }
+
+    /// Queues the reshare that `change` needs for a block, unless it or a later one is pending.
+    pub fn request_reshare(&self, change: Box<Change>) -> Result<(), Rejection> {
+        self.submit_transaction(Arc::new(Transaction::Reshare(change))).map(drop)
     }
 
     /// Returns the latest statement, not verified, of each member of the roster that the proposal

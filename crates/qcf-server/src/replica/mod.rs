@@ -194,7 +194,7 @@ enum Completion {
     Job { lane: Lane, peer: PeerKey, checked: Checked, cost: Duration },
     Transferred(Option<Box<Transferred>>),
     RepairAttempted { extent: ExtentId, is_repaired: bool },
-    HandoverRefreshed(Box<HandoverRefresh>),
+    HandoverRefreshed(Box<anyhow::Result<HandoverRefresh>>),
     KeysReloaded(Box<KeyReload>),
 }
 
@@ -348,6 +348,7 @@ impl<E: Runtime> Replica<E> {
             .spawn(|context| run_scrub(context, disk, unchecked_heads));
         replica.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
         replica.start_mixer(mixer_receiver);
+        replica.start_resharer();
         if replica.disk.quarantine.exists()? {
             let (quarantine, handle) = (replica.disk.quarantine.clone(), replica.get_handle());
             let context = replica.context.child("quarantine");
@@ -520,6 +521,7 @@ impl<E: Runtime> Replica<E> {
                 let _ = reply.send(self.handover.list_statements(&digest));
             }
             Command::AdoptNetwork(network) => self.adopt_network(*network)?,
+            Command::ReloadKeys => self.reload_keys_now(),
         }
         Ok(())
     }

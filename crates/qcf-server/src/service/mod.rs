@@ -63,6 +63,11 @@ impl Service {
             Request::Mixing(request) => {
                 Response::Mixing(Box::new(self.answer_sender(*request).await?))
             }
+            Request::SubmitChange(change) if change.needs_reshare() => {
+                self.replica.request_reshare(change)?;
+                Response::Reshare(tip.create_reshare_report().map(Box::new))
+            }
+            Request::Reshare => Response::Reshare(tip.create_reshare_report().map(Box::new)),
             Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,
             ]),

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, votes::encode_vote};
-use qcf_protocol::{Checkpoint, VoteSubject};
+use qcf_protocol::{Checkpoint, VoteSubject, change::reshare::ReshareStep};
 use qcf_server::{Hooks, Ledger, MixingFault};
 
 pub use self::{
@@ -56,7 +56,13 @@ pub struct ServerHooks {
     /// The state on which the server last built a block.
     proposal_parent: Mutex<Option<Arc<Ledger>>>,
     mixing_fault: Mutex<Option<MixingFault>>,
+    pub withheld_steps: Mutex<Option<StepFilter>>,
 }
+
+pub type StepFilter = fn(&ReshareStep) -> bool;
+
+/// A server that posts none of the selected steps of a reshare.
+pub struct WithheldSteps(pub StepFilter);
 
 impl Hooks for ServerHooks {
     fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
@@ -65,6 +71,16 @@ impl Hooks for ServerHooks {
 
     fn has_mixing_fault(&self, fault: MixingFault) -> bool {
         *self.mixing_fault.lock() == Some(fault)
+    }
+
+    fn posts_reshare_step(&self, step: &ReshareStep) -> bool {
+        self.withheld_steps.lock().is_none_or(|is_withheld| !is_withheld(step))
+    }
+}
+
+impl Attack for WithheldSteps {
+    fn run_step(&mut self, cluster: &mut Cluster, server: usize) {
+        *cluster.servers[server].hooks.withheld_steps.lock() = Some(self.0);
     }
 }
 

@@ -2,25 +2,22 @@
 
 use std::{
     fs::{self, File},
-    path::{Path, PathBuf},
-    time::Duration,
+    path::PathBuf,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qcf_ceremony::{ChangeFile, DEFAULT_PROPOSAL_LIFETIME, Document, OperatorKey, load_network};
 use qcf_protocol::{Config, Network, Parameters};
 
-use super::{Cluster, Process, kill_processes, poll_until};
+use super::{Cluster, Process};
 use crate::{
     operator::{SubmitError, connect_to_network, submit_change},
     runtime::get_unix_time_ms,
 };
 
-/// Allows for 128 servers on 2 cores.
-const CEREMONY_TIMEOUT_S: u64 = 120;
-
-/// A `qcf change join` process, which is killed on drop.
-struct CeremonyProcess(Process);
+/// Allows for 128 servers on 2 cores, and for several attempts.
+const RESHARE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Unlocks on drop. Closing the file does not while a child that another thread has just forked
 /// still holds a copy of it.
@@ -47,8 +44,8 @@ impl Cluster {
         Ok(submit_file(&file, &network, |_| Ok(()))?.get_config().clone())
     }
 
-    /// Gives the servers at `indexes` new keys and empty disks, by a reshare with one process for
-    /// each member. They copy the logs while the old servers run, and it returns when they have
+    /// Gives the servers at `indexes` new keys and empty disks, by a reshare that needs only a quorum
+    /// of running servers. They copy the logs while the old servers run, and it returns when they have
     /// taken over and are active. With no index, it refreshes every share.
     ///
     /// If it is killed, the old or the new roster keeps working, and the next call finishes or
@@ -70,12 +67,9 @@ impl Cluster {
             addresses.eq(descriptors.iter().map(|descriptor| &descriptor.peer_address)),
             "a change has added, removed or moved servers of this cluster, so use `qcf change`"
         );
-        let mut config_files: Vec<_> =
-            self.list_servers().iter().map(|server| server.get_config_file()).collect();
         let mut new_servers = Vec::new();
         for &index in indexes {
-            let (signed, config_file) = self.create_replacement(index, &network)?;
-            config_files[index] = config_file;
+            let signed = self.create_replacement(index, &network)?;
             descriptors[index] = signed.descriptor.clone();
             new_servers.push(signed);
         }
@@ -88,9 +82,7 @@ impl Cluster {
         )?;
         self.add_approvals(&mut file, &network)?;
         file.save(&self.get_change_file())?;
-        self.run_reshare(&config_files, &mut observe)?;
-
-        observe("Handing over to the new roster")?;
+        observe("Resharing the master key")?;
         let network = self.finish_pending_change(&mut observe)?;
         let has_roster = network.get_config().roster.version > roster.version;
         ensure!(has_roster, "the reshare expired, or another change took its epoch");
@@ -136,71 +128,25 @@ impl Cluster {
         Ok(())
     }
 
-    /// Runs `qcf change join` for every member, and puts the result in the change file.
-    fn run_reshare(
-        &self,
-        config_files: &[PathBuf],
-        observe: &mut impl FnMut(&str) -> Result<()>,
-    ) -> Result<()> {
-        let output_directory = tempfile::tempdir_in(self.layout.get_root())?;
-        let get_output = |index: usize| output_directory.path().join(format!("{index}.toml"));
-        let spawn = |(index, config_file): (usize, &PathBuf)| {
-            self.spawn_member(index, config_file, &get_output(index))
-        };
-        let members = config_files.iter().enumerate().map(spawn).collect::<Result<Vec<_>>>()?;
-        let finished = poll_until(Duration::from_secs(2 * CEREMONY_TIMEOUT_S), || {
-            for (index, member) in members.iter().enumerate() {
-                // A member that has succeeded wrote its output before it exited.
-                if let Err(error) = member.0.ensure_running()
-                    && !get_output(index).try_exists()?
-                {
-                    return Err(error);
-                }
-            }
-            let counts =
-                (0..members.len()).map(|index| get_output(index).try_exists().map(usize::from));
-            let count: usize = counts.sum::<Result<_, _>>()?;
-            observe(&format!("Resharing the master key: {count}/{}", members.len()))?;
-            Ok((count == members.len()).then_some(()))
-        })?;
-        finished.context("the reshare timed out")?;
-        Ok(ChangeFile::load(&get_output(0))?.save(&self.get_change_file())?)
-    }
-
-    fn spawn_member(
-        &self,
-        index: usize,
-        config_file: &Path,
-        output: &Path,
-    ) -> Result<CeremonyProcess> {
-        let (process, change_file) = (self.layout.get_ceremony(index), self.get_change_file());
-        fs::create_dir_all(process.get_directory())?;
-        let timeout_s = CEREMONY_TIMEOUT_S.to_string();
-        let program =
-            self.get_qcf_program()?.with_arguments(&["change", "join", "--timeout-s", &timeout_s]);
-        let arguments =
-            [&*change_file, "--config".as_ref(), config_file, "--output".as_ref(), output];
-        process.spawn_with_arguments(&program, &arguments.map(Path::as_os_str))?;
-        Ok(CeremonyProcess(process))
-    }
-
-    /// Submits the change file if its ceremony completed, installs the replacements that the
+    /// Submits the change file if there is one, installs the replacements that the
     /// current roster lists, discards the others, and returns the current network.
     fn finish_pending_change(
         &self,
         observe: &mut impl FnMut(&str) -> Result<()>,
     ) -> Result<Network> {
-        // A launcher that was killed has left the members of its reshare running.
-        let indexes = 0..self.get_server_count();
-        kill_processes(&Vec::from_iter(indexes.map(|index| self.layout.get_ceremony(index))))?;
         let mut network = self.fetch_network()?;
         let change_file = self.get_change_file();
         if change_file.try_exists()? {
             let file = ChangeFile::load(&change_file)?;
-            if !file.needs_ceremony() && file.get_proposal().epoch > network.get_config().epoch {
-                let replacements = self.start_replacements()?;
+            if file.get_proposal().epoch > network.get_config().epoch {
+                let (replacements, start_time) = (self.start_replacements()?, Instant::now());
                 let result = submit_file(&file, &network, |line| {
                     replacements.iter().try_for_each(Process::ensure_running)?;
+                    // The next call proposes a later reshare, which replaces this one.
+                    if start_time.elapsed() > RESHARE_TIMEOUT && line.starts_with("Resharing") {
+                        fs::remove_file(&change_file)?;
+                        bail!("the reshare timed out. {line}");
+                    }
                     observe(line)
                 });
                 let is_final = |error: &anyhow::Error| {
@@ -224,12 +170,6 @@ impl Cluster {
         run_to_completion(core.start_operation().get_fresh_checkpoint())?
             .context("a change needs a quorum of running servers")?;
         Ok(Network::clone(&core.get_network()))
-    }
-}
-
-impl Drop for CeremonyProcess {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
     }
 }
 

@@ -52,12 +52,6 @@ impl Layout {
         Process::new(format!("the replacement of server {index}"), directory)
     }
 
-    /// The `qcf change join` of server `index`, or of its replacement.
-    pub(super) fn get_ceremony(&self, index: usize) -> Process {
-        let directory = self.root.join(format!("server-{index}/ceremony"));
-        Process::new(format!("the reshare of server {index}"), directory)
-    }
-
     pub fn get_operator_key_file(&self, index: usize) -> PathBuf {
         self.get_server(index).get_directory().join(OPERATOR_KEY_FILE)
     }
@@ -96,22 +90,20 @@ impl Layout {
         self.root.join("cluster.toml")
     }
 
-    /// Returns every process that has a directory, except stopped replacements and reshares. It does not read the
+    /// Returns every process that has a directory, except stopped replacements. It does not read the
     /// manifest, so that a cluster with a damaged one can still be stopped.
     pub fn list_processes(&self) -> Vec<Process> {
         let entries = std::fs::read_dir(&self.root).into_iter().flatten().flatten();
         let find_process = |name: &str| match name.split_once('-') {
             Some(("server", index)) => {
                 let index = index.parse().ok()?;
-                let keep_running =
-                    |process: Process| process.is_running().unwrap_or(true).then_some(process);
-                let [replacement, ceremony] =
-                    [self.get_replacement(index), self.get_ceremony(index)].map(keep_running);
-                Some([Some(self.get_server(index)), replacement, ceremony])
+                let replacement = Some(self.get_replacement(index))
+                    .filter(|process| process.is_running().unwrap_or(true));
+                Some([Some(self.get_server(index)), replacement])
             }
-            Some(("relay", index)) => Some([Some(self.get_relay(index.parse().ok()?)), None, None]),
-            Some(("mix", index)) => Some([Some(self.get_mix(index.parse().ok()?)), None, None]),
-            _ => (name == "mailsink").then(|| [Some(self.get_mail_sink()), None, None]),
+            Some(("relay", index)) => Some([Some(self.get_relay(index.parse().ok()?)), None]),
+            Some(("mix", index)) => Some([Some(self.get_mix(index.parse().ok()?)), None]),
+            _ => (name == "mailsink").then(|| [Some(self.get_mail_sink()), None]),
         };
         let processes = entries.filter_map(|entry| find_process(entry.file_name().to_str()?));
         processes.flatten().flatten().collect()

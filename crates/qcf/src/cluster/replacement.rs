@@ -4,11 +4,7 @@
 //! while that server still holds them. So it first listens on other loopback addresses, and reaches
 //! its peers by dialing them. After the handover, it restarts in the old server's directory.
 
-use std::{
-    fs,
-    net::Ipv4Addr,
-    path::{Path, PathBuf},
-};
+use std::{fs, net::Ipv4Addr, path::Path};
 
 use anyhow::{Context, Result};
 use qcf_ceremony::{KeyDirectory, SignedDescriptor, load_network, save_network};
@@ -26,12 +22,12 @@ const TEMPORARY_ADMIN_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 4);
 
 impl Cluster {
     /// Writes the keys and the configuration of the replacement of server `index`. Returns its
-    /// descriptor and its configuration file.
+    /// descriptor.
     pub(super) fn create_replacement(
         &self,
         index: usize,
         network: &Network,
-    ) -> Result<(SignedDescriptor, PathBuf)> {
+    ) -> Result<SignedDescriptor> {
         let process = self.layout.get_replacement(index);
         let directory = process.get_directory();
         let descriptor = create_server_keys(directory, &self.get_topology().servers[index], index)?;
@@ -45,7 +41,7 @@ impl Cluster {
         config.mail.intake = None;
         save_network(&config.network_file, network)?;
         write_toml(&process.get_config_file(), &config)?;
-        Ok((descriptor, process.get_config_file()))
+        Ok(descriptor)
     }
 
     /// Starts every replacement that is stopped, and returns all of them.

@@ -1,6 +1,7 @@
 //! An operator's connection to a running network.
 
 mod readiness;
+mod reshare;
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,7 +14,7 @@ use qcf_client::{
 use qcf_protocol::{Change, ChangeError, Config, Network, RelayEntry, VerifyError};
 use tokio::time::sleep;
 
-use self::readiness::ReadinessCollector;
+use self::{readiness::ReadinessCollector, reshare::wait_for_reshare};
 use crate::describe::format_time;
 
 /// Longer than a phone's, because every server first verifies all the keys of a new roster.
@@ -100,7 +101,7 @@ async fn check_new_relays(core: &Core, proposed: &[RelayEntry]) -> Result<()> {
 /// Returns the configuration that `change` starts, once a verified checkpoint commits to it.
 /// Repeating it is safe. `core` must know the epoch that `change` ends.
 ///
-/// A handover first waits for the new roster's members, and calls `observe` with a progress line
+/// A change of the roster first waits for its reshare and its members, and calls `observe` with a progress line
 /// twice a second. An error is that of `observe`, or a [`SubmitError`].
 pub async fn submit_change(
     core: &Core,
@@ -112,6 +113,9 @@ pub async fn submit_change(
     let mut last_error: Option<TimeoutError> = None;
     let config = loop {
         if let Some(config) = find_outcome(core, &change) {
+            break config;
+        }
+        if let Some(config) = wait_for_reshare(core, &mut change, &mut observe).await? {
             break config;
         }
         let observe = |line: &str| match &last_error {
@@ -135,8 +139,14 @@ pub async fn submit_change(
             result => break result.map_err(SubmitError::from)?,
         }
     };
-    let has_roster =
-        change.handover.as_ref().is_none_or(|handover| handover.roster == config.roster);
+    let has_roster = match &change.handover {
+        Some(handover) => handover.roster == config.roster,
+        None => change.proposal.descriptors.as_ref().is_none_or(|descriptors| {
+            let previous = core.get_network().get_roster(config.epoch - 1).map(|it| it.version);
+            previous != Ok(config.roster.version)
+                && config.roster.members.iter().map(|member| &member.descriptor).eq(descriptors)
+        }),
+    };
     let is_applied = has_roster && config.parameters == change.proposal.parameters;
     ensure!(is_applied, SubmitError::Superseded(config.epoch));
     Ok(config)

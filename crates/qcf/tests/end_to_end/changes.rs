@@ -1,6 +1,6 @@
 //! Changes of the roster and the parameters of a serving cluster.
 
-use std::{fs, ops::Range, process::Stdio, thread};
+use std::{fs, process::Stdio, thread};
 
 use qcf::{
     admin_client::fetch_text,
@@ -8,7 +8,7 @@ use qcf::{
 };
 use qcf_ceremony::{ChangeFile, Document, KeyDirectory, load_network};
 use qcf_client::core::{Core, Fault};
-use qcf_protocol::{Layout, Rejection, Request, Roster};
+use qcf_protocol::{Handover, Layout, Rejection, Request, Roster, change::reshare::ReshareStage};
 use qcf_server::config::ServerConfig;
 use serde_json::{Value, json};
 
@@ -40,12 +40,24 @@ fn join_reshare(cluster: &TestCluster, index: usize) -> Output {
     run_in_cluster(cluster, &format!("change join proposal.toml --timeout-s 120 {arguments}"))
 }
 
-fn join_reshare_concurrently(cluster: &TestCluster, indexes: Range<usize>) {
-    thread::scope(|scope| {
-        for index in indexes {
-            scope.spawn(move || join_reshare(cluster, index).expect_json(0));
+/// Starts the reshare of `proposal.toml` without submitting its handover, and returns the new roster.
+fn run_reshare(cluster: &TestCluster) -> Roster {
+    let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
+    let file = ChangeFile::load(&cluster.get_path("proposal.toml")).unwrap();
+    let change = file.build_change(&network).unwrap();
+    let (core, runtime) = (
+        Core::with_standard_transport(network, None, None),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    let mut result = None;
+    wait_until("the reshare has finished", || {
+        let report = runtime.block_on(core.start_operation().fetch_reshare_report(Some(&change)));
+        if let Some(ReshareStage::Finished(roster)) = report.ok().flatten().map(|it| it.stage) {
+            result = Some(roster);
         }
+        result.is_some()
     });
+    result.unwrap()
 }
 
 /// Approves `proposal.toml` with the operator keys of `indexes`, and collects the approvals.
@@ -134,13 +146,15 @@ fn operators_replace_a_dead_server_with_one_that_has_the_original_network_file()
 
     assert_eq!(approve_proposal(&cluster, &proposal, &[0, 1])["next_step"], "approve");
     join_reshare(&cluster, 0).expect_error(2, "2 of the 3 approvals");
-    assert_eq!(approve_proposal(&cluster, &proposal, &[2])["next_step"], "join");
-    run_in_cluster(&cluster, "change submit proposal.toml").expect_error(2, "no result");
-    join_reshare_concurrently(&cluster, 0..4);
+    assert_eq!(approve_proposal(&cluster, &proposal, &[2])["next_step"], "submit");
+    // The steps of release 0.3 still work, and are not needed on server 1 or 2.
+    [0, 3].into_iter().for_each(|index| _ = join_reshare(&cluster, index).expect_json(0));
+    run_in_cluster(&cluster, "change submit proposal.toml --timeout-s 1")
+        .expect_error(1, "timed out");
 
     run_in_cluster(&cluster, "server check --config server-3/config.toml").expect_json(0);
 
-    // Between the ceremony and the handover, a restarted server still has its old keys.
+    // Until the handover, a restarted server still has its old keys.
     cluster.kill_servers(&[0]);
     cluster.start_server(0).unwrap();
     cluster.wait_for_server(0, ServerState::Active);
@@ -194,14 +208,45 @@ fn server_that_is_down_at_the_handover_switches_keys_when_it_returns() {
 }
 
 #[test]
+fn server_is_replaced_while_f_others_are_absent_and_those_get_their_shares_when_they_return() {
+    let cluster = TestCluster::launch(7);
+    let (reporter, source) = (cluster.create_client("reporter"), cluster.create_client("source"));
+    let old_roster = load_network(&reporter.network_file).unwrap().get_config().roster.clone();
+    reporter.register(ADDRESS);
+    source.send(ADDRESS, "before");
+    cluster.kill_servers(&[0, 1]);
+    let list_paths = |index| {
+        [format!("server-{index}"), format!("absent-{index}")].map(|name| cluster.get_path(&name))
+    };
+    (0..2).map(list_paths).for_each(|[usual, absent]| fs::rename(usual, absent).unwrap());
+    for roster_version in 1..=2 {
+        let replaced = cluster.run_cluster_command(&["replace", "6"]).expect_json(0);
+        assert_eq!(replaced["roster_version"], roster_version);
+    }
+    source.send(ADDRESS, "during");
+
+    // Two of the five helpers stop first, so nothing is signed without both returning servers.
+    cluster.kill_servers(&[2, 3]);
+    (0..2).map(list_paths).for_each(|[usual, absent]| fs::rename(absent, usual).unwrap());
+    (0..2).for_each(|index| _ = cluster.start_server(index).unwrap());
+    for index in 0..2 {
+        cluster.wait_for_server(index, ServerState::Active);
+        wait_for_erasure(&cluster, index, &old_roster);
+    }
+    assert_eq!(source.send(ADDRESS, "after")["signers"], json!([0, 1, 4, 5, 6]));
+    let second_device = cluster.create_client("second device");
+    assert_eq!(second_device.register(ADDRESS)["valid_shares"], 5);
+    assert_eq!(second_device.fetch_notes(), ["before", "during", "after"]);
+}
+
+#[test]
 fn removed_server_erases_its_keys_and_the_others_move_down() {
     let cluster = TestCluster::launch(5);
     let reporter = cluster.create_client("reporter");
     let old_roster = load_network(&reporter.network_file).unwrap().get_config().roster.clone();
     let proposal = run_in_cluster(&cluster, "change propose --output proposal.toml --remove 0");
     approve_proposal(&cluster, &proposal.expect_json(0), &[1, 2, 3, 4]);
-    join_reshare_concurrently(&cluster, 1..5);
-    run_in_cluster(&cluster, "change submit result-1.toml").expect_json(0);
+    run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
     wait_for_erasure(&cluster, 0, &old_roster);
     cluster.run_cluster_command(&["replace", "4"]).expect_error(1, "use `qcf change`");
 
@@ -344,7 +389,8 @@ fn applied_change_is_reported_with_a_later_network_file_or_a_stopped_relay() {
 fn interrupted_replacement_leaves_a_working_roster() {
     let cluster = TestCluster::launch(4);
     let source = cluster.create_client("source");
-    for step in ["Resharing", "Handing over", "Ready for", "Moving", "Servers active"] {
+    for step in ["Resharing", "Resharing the master key: ", "Ready for", "Moving", "Servers active"]
+    {
         let interrupt = |message: &str| {
             anyhow::ensure!(!message.starts_with(step), "interrupted");
             Ok(())
@@ -358,9 +404,8 @@ fn interrupted_replacement_leaves_a_working_roster() {
     let mut replace = build_command(cluster.get_layout().get_root(), "cluster replace --dir . 2").0;
     let mut child = replace.stdout(Stdio::null()).spawn().unwrap();
     let change_file = cluster.get_layout().get_root().join("change.toml");
-    wait_until("the ceremony has completed", || {
-        fs::read_to_string(&change_file).is_ok_and(|text| text.contains("[result]"))
-            || child.try_wait().unwrap().is_some()
+    wait_until("the change is approved", || {
+        change_file.try_exists().unwrap() || child.try_wait().unwrap().is_some()
     });
     child.kill().unwrap();
     child.wait().unwrap();
@@ -414,22 +459,27 @@ fn change_to_a_relay_that_does_not_answer_with_its_key_is_not_submitted() {
 #[test]
 fn replacement_succeeds_after_one_that_was_killed_during_its_reshare() {
     let cluster = TestCluster::launch(4);
-    // The first reshare cannot end, since member 2 is stopped before it starts.
-    let script = r#"case "$*" in *join*server-2*) kill -STOP $$;; esac; exec "$0" "$@""#;
-    let manifest_file = cluster.get_path("cluster.toml");
-    let manifest_text = fs::read_to_string(&manifest_file).unwrap();
-    let mut manifest: toml::Table = manifest_text.parse().unwrap();
-    let program = qcf::cluster::Program::new("sh", &["-c", script, env!("CARGO_BIN_EXE_qcf")]);
-    manifest["spec"]["qcf_program"] = toml::Value::try_from(program).unwrap();
-    fs::write(&manifest_file, manifest.to_string()).unwrap();
+    // The first reshare cannot end, since two servers have abandoned it.
+    let change_file = cluster.get_path("change.toml");
+    let set_abandoned = |is_abandoned| {
+        let digest = ChangeFile::load(&change_file).unwrap().get_proposal().compute_digest();
+        (2..4).for_each(|it| open_keys(&cluster, it).set_abandoned(&digest, is_abandoned).unwrap());
+    };
+    let abandon = |message: &str| {
+        anyhow::ensure!(!message.starts_with("Resharing"), "interrupted");
+        Ok(())
+    };
+    cluster.replace_servers(&[1], abandon).unwrap_err();
+    set_abandoned(true);
     let mut command = build_command(cluster.get_layout().get_root(), "cluster replace 1 --dir .");
     let mut launcher = command.0.stderr(Stdio::null()).spawn().unwrap();
-    let address = cluster.get_topology().servers[3].ceremony.listen;
-    wait_until("the last member listens", || std::net::TcpStream::connect(address).is_ok());
+    let rosters = cluster.get_layout().get_replacement(1).get_directory().join("keys/rosters");
+    wait_until("the new server has announced a key", || rosters.try_exists().unwrap());
     launcher.kill().unwrap();
     launcher.wait().unwrap();
-    fs::write(manifest_file, manifest_text).unwrap();
-    assert_eq!(cluster.run_cluster_command(&["replace", "1"]).expect_json(0)["roster_version"], 1);
+    set_abandoned(false);
+    // It finishes the first replacement before its own.
+    assert_eq!(cluster.run_cluster_command(&["replace", "1"]).expect_json(0)["roster_version"], 2);
 }
 
 #[test]
@@ -509,7 +559,12 @@ fn new_server_that_no_peer_accepts_erases_the_share_of_an_expired_reshare() {
     let propose = "change propose --output proposal.toml --replace 3=descriptor.toml";
     let proposal = run_in_cluster(&cluster, &format!("{propose} --lifetime-s 30")).expect_json(0);
     approve_proposal(&cluster, &proposal, &[0, 1, 2]);
-    join_reshare_concurrently(&cluster, 0..4);
+    cluster.start_server(3).unwrap();
+    let roster = run_reshare(&cluster);
+    wait_until("the new server has its share", || {
+        matches!(open_keys(&cluster, 3).load_roster_keys(&roster), Ok(Some(_)))
+    });
+    cluster.kill_servers(&[3]);
     let count_attempts = |index| {
         let key_directory = cluster.load_server_config(index).unwrap().key_directory;
         key_directory.join("rosters").read_dir().unwrap().count()
@@ -528,9 +583,9 @@ fn abandoned_reshare_cannot_be_submitted_and_its_keys_are_erased() {
     let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
     let proposal = run_in_cluster(&cluster, "change propose --output proposal.toml --reshare");
     approve_proposal(&cluster, &proposal.expect_json(0), &[0, 1, 2]);
-    // Stopped servers sign no statement between the ceremony and the withdrawal.
-    cluster.kill_servers(&[0, 1]);
-    join_reshare_concurrently(&cluster, 0..4);
+    let abandoned = run_reshare(&cluster);
+    // The servers keep statements in memory, so a restart ends those from before the withdrawal.
+    cluster.kill_servers(&[0, 1, 2, 3]);
     let abandon =
         |index| format!("change abandon proposal.toml --config server-{index}/config.toml");
     for index in [0, 1] {
@@ -540,12 +595,12 @@ fn abandoned_reshare_cannot_be_submitted_and_its_keys_are_erased() {
     cluster.start_all();
 
     wait_until("only the two consenting servers are ready", || {
-        let output = run_in_cluster(&cluster, "change submit result-3.toml --timeout-s 1");
+        let output = run_in_cluster(&cluster, "change submit proposal.toml --timeout-s 2");
         output.expect_json(1)["error"].as_str().unwrap().contains("2/4, and 3 are needed")
     });
-    let file = ChangeFile::load(&cluster.get_path("result-3.toml")).unwrap();
-    let change = file.build_change(&network).unwrap();
-    let abandoned = change.handover.clone().unwrap().roster;
+    let file = ChangeFile::load(&cluster.get_path("proposal.toml")).unwrap();
+    let mut change = file.build_change(&network).unwrap();
+    change.handover = Some(Handover { roster: abandoned.clone(), endorsements: Vec::new() });
     let operation = Core::with_standard_transport(network.clone(), None, None).start_operation();
     let request = Request::SubmitChange(Box::new(change));
     let response = tokio::runtime::Runtime::new().unwrap().block_on(operation.call(2, &request));
@@ -586,8 +641,7 @@ fn remove_stopped_servers_and_reshare(cluster: &TestCluster) {
         let propose = format!("change propose --output proposal.toml {options}");
         let proposal = run_in_cluster(cluster, &propose).expect_json(0);
         approve_proposal(cluster, &proposal, &[0, 1, 2, 3, 4]);
-        join_reshare_concurrently(cluster, 0..5);
-        run_in_cluster(cluster, "change submit result-0.toml").expect_json(0);
+        run_in_cluster(cluster, "change submit proposal.toml").expect_json(0);
     }
 }
 
@@ -693,26 +747,7 @@ fn damaged_saved_changes_stop_no_export_or_reshare_and_the_check_names_the_remed
     let checks = run_in_cluster(&cluster, "server check --config server-0/config.toml");
     let checks = checks.expect_json(1)["checks"].to_string();
     assert!(checks.contains("rewrites it after its next start"), "{checks}");
-    join_reshare_concurrently(&cluster, 0..4);
-}
-
-#[test]
-fn outdated_change_file_withdraws_no_consent_although_the_saved_changes_are_damaged() {
-    let cluster = TestCluster::launch(4);
-    let (root, config) = (cluster.get_layout().get_root(), "--config server-0/config.toml");
-    let propose = "change propose --reshare --output proposal.toml";
-    approve_proposal(&cluster, &run_in_cluster(&cluster, propose).expect_json(0), &[0, 1, 2]);
-    fs::rename(root.join("proposal.toml"), root.join("outdated.toml")).unwrap();
-    let server_config = cluster.load_server_config(0).unwrap();
-    let founded_network = fs::read(&server_config.network_file).unwrap();
-    cluster.change_parameters(|parameters| parameters.record_difficulty = 6).unwrap();
-    approve_proposal(&cluster, &run_in_cluster(&cluster, propose).expect_json(0), &[0, 1, 2]);
-    join_reshare_concurrently(&cluster, 0..4);
-    // A running server could rewrite the file.
-    cluster.kill_servers(&[0]);
-    fs::write(server_config.key_directory.join("network.toml"), "damaged").unwrap();
-    fs::write(&server_config.network_file, founded_network).unwrap();
-    run_in_cluster(&cluster, &format!("change join outdated.toml {config} --timeout-s 1"))
-        .expect_error(2, "consents to a reshare for epoch 2");
-    run_in_cluster(&cluster, &format!("change abandon proposal.toml {config}")).expect_json(0);
+    cluster.start_server(0).unwrap();
+    cluster.kill_servers(&[1]);
+    run_in_cluster(&cluster, "change submit proposal.toml").expect_json(0);
 }

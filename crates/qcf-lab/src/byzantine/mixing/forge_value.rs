@@ -9,9 +9,11 @@ pub struct ForgeValue(pub MixingFault);
 
 impl Behavior for ForgeValue {
     fn has_mixing_fault(&self, server: &Server, fault: MixingFault) -> bool {
-        if fault == self.0 {
+        let is_forged = fault == self.0
+            || (self.0, fault) == (MixingFault::InvalidDealing, MixingFault::InvalidDelivery);
+        if is_forged {
             server.record_lie();
         }
-        fault == self.0
+        is_forged
     }
 }

@@ -216,6 +216,7 @@ impl<'a> Executor<'a> {
                 parent.digest,
             );
         }
+        ledger.control.reshares.advance_time(network, time_ms);
         Ok(Self {
             network,
             parent_digest: parent.digest,
@@ -383,6 +384,7 @@ impl<'a> Executor<'a> {
             if let Some(mixing) = &mut self.ledger.control.mixing {
                 mixing.apply_change(change, self.ledger.time_ms);
             }
+            self.ledger.control.reshares.apply_change(change);
             self.ledger.config_digest = next_config.insert(config).compute_digest();
             self.ledger.control.penalties = Penalties::default();
         }

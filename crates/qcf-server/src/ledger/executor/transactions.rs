@@ -47,6 +47,12 @@ impl Executor<'_> {
                 let entry = revocation.to_entry().expect("the claim revokes");
                 self.get_mixing_mut().revocations.push_entry(entry);
             }
+            Transaction::Reshare(change) => {
+                self.ledger.control.reshares.add_request(network, change)
+            }
+            Transaction::ReshareStep(signed) => {
+                self.ledger.control.reshares.add_step(network, time_ms, signed)
+            }
         }
         self.transactions_size = size;
         self.payload_keys.push(key);
@@ -55,13 +61,14 @@ impl Executor<'_> {
     }
 
     /// Checks that `change` keeps the layout of every stored period, and that its roster has shares of
-    /// every key in use.
+    /// the master key and of every mixing key in use.
     pub fn check_change(&self, change: &Change) -> Result<(), Invalid> {
         // A change's own rules cover only the scheduled periods.
         let is_changed = |&period: &u32| change.proposal.changes_layout(self.network, period);
         if let Some(period) = self.ledger.list_periods().find(is_changed) {
             return Err(ChangeError::PeriodStarted { period }.into());
         }
+        self.ledger.get_reshares().check_handover(change)?;
         let key_count = (self.ledger.get_mixing().zip(change.handover.as_ref()))
             .map_or(0, |(mixing, handover)| mixing.keys.count_missing_reshares(&handover.roster));
         require(key_count == 0, MixingError::MissingReshares { key_count })

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_mixnet::{EncryptionKey, KeySet};
 use qcf_protocol::{
-    Digest, Network, Roster, ServerIndex, Signers, change::readiness::READINESS_LIFETIME_MS,
+    Digest, Network, Parameters, Roster, ServerIndex, Signers,
+    change::readiness::READINESS_LIFETIME_MS,
 };
 
 use super::{
@@ -209,8 +210,7 @@ impl Keys {
         open_slots: &Range<u64>,
     ) {
         let config = network.get_config();
-        let grace_ms =
-            (u64::from(config.parameters.slot_s) * 1000).clamp(MIN_GRACE_MS, MAX_GRACE_MS);
+        let grace_ms = compute_grace_ms(&config.parameters);
         let deadline_ms = self.handover.as_ref().map_or(u64::MAX, |it| it.deadline_ms);
         if time_ms > deadline_ms.saturating_add(HANDOVER_RETENTION_MS) {
             self.cancel_reshares();
@@ -296,6 +296,11 @@ impl Keys {
             key.next_sharing = Some(sharing);
         }
     }
+}
+
+/// Returns how long a DKG or a reshare that has a quorum waits for the other servers.
+pub fn compute_grace_ms(parameters: &Parameters) -> u64 {
+    (u64::from(parameters.slot_s) * 1000).clamp(MIN_GRACE_MS, MAX_GRACE_MS)
 }
 
 impl MixingKey {

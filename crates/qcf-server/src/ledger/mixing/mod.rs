@@ -27,7 +27,7 @@ pub use self::{
     batch::{Batch, HopOutput},
     dkg::Dkg,
     hashed::Hashed,
-    keys::{Keys, MixingKey},
+    keys::{Keys, MixingKey, compute_grace_ms},
     proofs::ProofContext,
 };
 

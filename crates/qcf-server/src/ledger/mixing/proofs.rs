@@ -7,6 +7,7 @@ use qcf_protocol::{
 };
 
 use super::Hashed;
+use crate::ledger::reshare::ReshareContext;
 
 /// The part of the state that the proofs of one transaction depend on.
 #[derive(Clone, Debug)]
@@ -18,6 +19,7 @@ pub enum ProofContext {
         slot_keys: Vec<SlotKey>,
     },
     Slice(Hashed<KeySet>),
+    Reshare(ReshareContext),
     Dkg {
         step: StepContext,
         /// The roster of the signer, unless that is the current one.
@@ -53,6 +55,8 @@ impl ProofContext {
             }
             (Transaction::Handover(change), Self::Roster) => change.verify(network),
             (Transaction::Revocation(revocation), Self::Roster) => revocation.verify(network),
+            (Transaction::Reshare(change), Self::Roster) => change.verify_authorization(network),
+            (Transaction::ReshareStep(signed), Self::Reshare(it)) => it.verify(network, signed),
             _ => unreachable!("the context is of another transaction"),
         }
     }

@@ -60,6 +60,9 @@ impl MixingState {
                 let entry = self.revocations.check_revocation(network, time_ms, revocation);
                 Ok(entry.map(|_| ProofContext::Roster).map_err(MixingError::from)?)
             }
+            Transaction::Reshare(_) | Transaction::ReshareStep(_) => {
+                unreachable!("the transaction has rules of its own")
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 //! Prepares the handover to a reshared roster: connects its members before the handover, and
 //! exchanges their readiness statements.
 //!
-//! The pending roster comes from this server's own key directory, where `qcf change join` stores it,
-//! so no message can add a peer. It is read again before each statement, so a withdrawn consent ends
-//! the statements at once.
+//! The proposed members come from the ledger, and the pending roster from this server's own key
+//! directory, so no message can add a peer. Both are read again before each statement, so abandoning a
+//! reshare ends the statements at once.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +27,8 @@ const MAX_MISSING_BLOCK_COUNT: u64 = 16;
 
 pub struct HandoverTracker {
     run_nonce: Nonce,
+    /// The servers of the ledger's pending reshare, which may not have finished.
+    proposed_members: Vec<Descriptor>,
     pending: Option<PendingHandover>,
     /// The latest statement of each member of the pending roster. Whoever submits the change
     /// verifies them, so a member's message costs this server no signature check.
@@ -59,8 +61,15 @@ pub struct Report {
 impl HandoverTracker {
     /// `run_nonce` is random.
     pub fn new(run_nonce: Nonce) -> Self {
-        let (statements, arrival_times_ms) = Default::default();
-        Self { run_nonce, pending: None, statements, arrival_times_ms, next_refresh_ms: Some(0) }
+        let (proposed_members, statements, arrival_times_ms) = Default::default();
+        Self {
+            run_nonce,
+            proposed_members,
+            pending: None,
+            statements,
+            arrival_times_ms,
+            next_refresh_ms: Some(0),
+        }
     }
 
     /// Returns whether to read the key directory now. That must end in [`Self::finish_refresh`].
@@ -87,7 +96,19 @@ impl HandoverTracker {
         true
     }
 
+    /// Returns whether they have changed.
+    pub fn set_proposed_members(&mut self, members: Vec<Descriptor>) -> bool {
+        std::mem::replace(&mut self.proposed_members, members) != self.proposed_members
+    }
+
+    /// Returns the servers that this one connects to beside the roster.
+    pub fn list_guests(&self) -> impl Iterator<Item = &Descriptor> {
+        let has_no_proposal = self.proposed_members.is_empty();
+        self.proposed_members.iter().chain(self.list_members().filter(move |_| has_no_proposal))
+    }
+
     pub fn enter_epoch(&mut self) {
+        self.proposed_members.clear();
         self.pending = None;
         self.statements.clear();
     }

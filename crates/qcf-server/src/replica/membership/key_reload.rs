@@ -1,5 +1,5 @@
-//! The event loop's steps for a member without roster keys. A read error looks like damage and may be
-//! transient, so the member reads the keys again until the epoch ends.
+//! The event loop's steps for a member without roster keys. It may open its share later, and a
+//! read error may be transient, so the member reads the keys again until the epoch ends.
 
 use std::time::Duration;
 
@@ -22,16 +22,22 @@ pub struct KeyReload {
 impl<E: Runtime> Replica<E> {
     /// Follows each change of the epoch.
     pub(in crate::replica) fn reload_keys_if_missing(&mut self) {
-        if self.epoch.index.is_some() && self.epoch.keys.is_none() {
-            self.schedule_key_reload(FIRST_RELOAD_DELAY);
-        }
+        self.schedule_key_reload(FIRST_RELOAD_DELAY);
+    }
+
+    /// Reads the keys once, beside the reads that are scheduled.
+    pub(in crate::replica) fn reload_keys_now(&mut self) {
+        self.schedule_key_reload(Duration::ZERO);
     }
 
     pub(in crate::replica) fn finish_key_reload(
         &mut self,
         KeyReload { epoch, delay, keys }: KeyReload,
     ) {
-        if epoch != self.epoch.number {
+        if epoch != self.epoch.number
+            || self.epoch.keys.is_some()
+            || (keys.is_none() && delay.is_zero())
+        {
             return;
         }
         if keys.is_none() {
@@ -45,6 +51,9 @@ impl<E: Runtime> Replica<E> {
     }
 
     fn schedule_key_reload(&mut self, delay: Duration) {
+        if self.epoch.index.is_none() || self.epoch.keys.is_some() {
+            return;
+        }
         let (source, network) = (self.keys.clone(), self.epoch.network.clone());
         let load = move || {
             let config = network.get_config();

@@ -1,8 +1,8 @@
 //! The replica's view of the key directory, which a simulation replaces.
 
 use anyhow::Context;
-use qcf_ceremony::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys};
-use qcf_crypto::ed25519::SigningKey;
+use qcf_ceremony::{KeyDirectory, PendingHandover, RestoreMark, RosterKeys, Terms};
+use qcf_crypto::{Digest, ed25519::SigningKey, multisig};
 use qcf_io::files::{sync_parent, write_atomically};
 use qcf_mixnet::KeyShares;
 use qcf_protocol::{CompactTransition, Config, Network, Roster};
@@ -19,12 +19,39 @@ pub trait KeySource: Send + Sync + 'static {
     fn erase_retired_keys(&self, current: &Roster) -> anyhow::Result<()>;
 
     /// Erases the keys of the reshares that can no longer apply after `config` at agreed time
-    /// `time_ms`. Returns the one to which the operator consents, with this server's identity key.
+    /// `time_ms`. Returns the completed one, unless the operator has abandoned it.
     fn refresh_handover(
         &self,
         config: &Config,
         time_ms: u64,
-    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>>;
+    ) -> anyhow::Result<Option<PendingHandover>>;
+
+    fn load_identity(&self) -> anyhow::Result<SigningKey>;
+
+    fn is_abandoned(&self, proposal_digest: &Digest) -> anyhow::Result<bool>;
+
+    /// Returns the signing key that this server announces for roster `version`, once it is durable.
+    fn load_or_create_signing_key(
+        &self,
+        terms: &Terms,
+        version: u32,
+    ) -> anyhow::Result<multisig::SigningKey>;
+
+    /// A server that lacks its share keeps its signing key, also if that is of an earlier roster.
+    fn find_signing_key(
+        &self,
+        public_key: &multisig::PublicKeyBytes,
+    ) -> anyhow::Result<Option<multisig::SigningKey>>;
+
+    fn has_saved_keys(&self, terms: &Terms, roster: &Roster) -> anyhow::Result<bool>;
+
+    /// Stores the result of a reshare, which [`Self::refresh_handover`] then returns while it is pending.
+    fn save_roster_keys(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> anyhow::Result<()>;
 
     fn load_transitions(&self) -> anyhow::Result<Vec<CompactTransition>>;
 
@@ -68,12 +95,45 @@ impl KeySource for KeyDirectory {
         &self,
         config: &Config,
         time_ms: u64,
-    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
+    ) -> anyhow::Result<Option<PendingHandover>> {
         self.erase_abandoned_keys(config, time_ms)?;
-        match self.load_pending_handover(config)? {
-            Some(pending) => Ok(Some((pending, self.load_identity()?))),
-            None => Ok(None),
-        }
+        Ok(self.load_pending_handover(config)?)
+    }
+
+    fn load_identity(&self) -> anyhow::Result<SigningKey> {
+        Ok(Self::load_identity(self)?)
+    }
+
+    fn is_abandoned(&self, proposal_digest: &Digest) -> anyhow::Result<bool> {
+        Ok(Self::is_abandoned(self, proposal_digest)?)
+    }
+
+    fn load_or_create_signing_key(
+        &self,
+        terms: &Terms,
+        version: u32,
+    ) -> anyhow::Result<multisig::SigningKey> {
+        Ok(Self::load_or_create_signing_key(self, terms, version)?)
+    }
+
+    fn find_signing_key(
+        &self,
+        public_key: &multisig::PublicKeyBytes,
+    ) -> anyhow::Result<Option<multisig::SigningKey>> {
+        Ok(Self::find_signing_key(self, public_key)?)
+    }
+
+    fn has_saved_keys(&self, terms: &Terms, roster: &Roster) -> anyhow::Result<bool> {
+        Ok(Self::has_saved_keys(self, terms, roster)?)
+    }
+
+    fn save_roster_keys(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> anyhow::Result<()> {
+        Ok(Self::save_roster_keys(self, terms, roster, keys)?)
     }
 
     fn load_transitions(&self) -> anyhow::Result<Vec<CompactTransition>> {

@@ -6,6 +6,7 @@ pub(super) mod epoch_end;
 pub(super) mod handover;
 pub(super) mod key_reload;
 pub(super) mod key_source;
+pub(super) mod resharer;
 
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use futures::FutureExt;
 use qcf_ceremony::PendingHandover;
 use qcf_consensus::{Channel, PeerKey, PeerSender, Runtime};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{Descriptor, Network, roster::get_quorum};
+use qcf_protocol::{Config, Descriptor, Network, roster::get_quorum};
 
 use super::{
     Completion, KeySource, Mode, Replica,
@@ -21,33 +22,58 @@ use super::{
     recovery::transfer::MAX_FETCHED_BLOCK_COUNT,
     storage::disk::spawn_blocking_task,
 };
+use crate::ledger::Ledger;
 use handover::{CopyConditions, Report};
+use resharer::Resharer;
 
-/// The result of [`super::KeySource::refresh_handover`].
-pub type HandoverRefresh = anyhow::Result<Option<(PendingHandover, SigningKey)>>;
+/// What the ledger and the key directory say about the next roster. Neither field has a reshare that the
+/// operator has abandoned.
+#[derive(Default)]
+pub struct HandoverRefresh {
+    /// The servers of the ledger's pending reshare.
+    proposed_members: Vec<Descriptor>,
+    /// The completed reshare, with this server's identity key.
+    pending: Option<(PendingHandover, SigningKey)>,
+}
 
 impl<E: Runtime> Replica<E> {
     pub(super) fn poll_handover(&mut self) {
         if self.handover.poll_refresh(&self.time) {
             let (keys, network) = (self.keys.clone(), self.epoch.network.clone());
-            let time_ms = self.chain.get_committed().time_ms;
+            let ledger = self.chain.get_committed().clone();
             let refresh = move || {
-                let result = keys.refresh_handover(network.get_config(), time_ms);
+                let result = load_handover(&*keys, network.get_config(), &ledger);
                 Ok(Completion::HandoverRefreshed(Box::new(result)))
             };
             self.tasks.push(spawn_blocking_task(&self.context, refresh).boxed());
         }
     }
 
+    pub(super) fn start_resharer(&mut self) {
+        let resharer = Resharer {
+            identity_key: self.identity_key,
+            replica: self.get_handle(),
+            peers: self.peers.clone(),
+            keys: self.keys.clone(),
+            hooks: self.hooks.clone(),
+        };
+        let task = self.context.child("resharer").spawn(|context| resharer.run(context));
+        self.tasks.push(task.map(|result| result?.map(|never| match never {})).boxed());
+    }
+
     /// An error of the key directory prevents a handover, and does not stop the server.
-    pub(super) fn finish_handover_refresh(&mut self, result: HandoverRefresh) {
+    pub(super) fn finish_handover_refresh(&mut self, result: anyhow::Result<HandoverRefresh>) {
         let has_error = result.is_err();
         if let Err(error) = &result
             && !self.status.has_handover_error
         {
             tracing::error!("cannot prepare a handover: {error:#}");
         }
-        let (pending, identity) = result.ok().flatten().unzip();
+        let HandoverRefresh { proposed_members, pending } = result.unwrap_or_default();
+        if self.handover.set_proposed_members(proposed_members) {
+            self.update_peers();
+        }
+        let (pending, identity) = pending.unzip();
         if self.handover.finish_refresh(pending, &self.epoch, &self.time) {
             match self.handover.list_members().count() {
                 0 => tracing::info!("the pending handover was withdrawn or has expired"),
@@ -73,7 +99,7 @@ impl<E: Runtime> Replica<E> {
     /// Connects to and admits the servers outside the roster: a pending member copies the logs, and
     /// a replaced server learns that it was replaced.
     pub(super) fn update_peers(&mut self) {
-        let pending_members: Vec<_> = self.handover.list_members().cloned().collect();
+        let pending_members: Vec<_> = self.handover.list_guests().cloned().collect();
         self.peers.track_pending_members(&pending_members);
         let new_members = self.list_new_members();
         self.admission.set_peers(&self.epoch, &new_members, &self.epoch.list_replaced_servers());
@@ -81,7 +107,7 @@ impl<E: Runtime> Replica<E> {
 
     /// Returns the other members of the pending roster that the current one lacks.
     pub(super) fn list_new_members(&self) -> Vec<PeerKey> {
-        let keys = self.handover.list_members().map(|member| member.identity_key);
+        let keys = self.handover.list_guests().map(|member| member.identity_key);
         keys.filter(|key| *key != self.identity_key && self.epoch.find_index(key).is_none())
             .collect()
     }
@@ -159,6 +185,25 @@ impl<E: Runtime> Replica<E> {
             total_record_count,
         }
     }
+}
+
+fn load_handover(
+    keys: &dyn KeySource,
+    config: &Config,
+    ledger: &Ledger,
+) -> anyhow::Result<HandoverRefresh> {
+    let mut refresh = HandoverRefresh::default();
+    if let Some(pending) = keys.refresh_handover(config, ledger.time_ms)? {
+        refresh.pending = Some((pending, keys.load_identity()?));
+    }
+    if let Some(reshare) = &ledger.get_reshares().pending
+        && let terms = reshare.get_terms()
+        && terms.epoch == config.epoch + 1
+        && !keys.is_abandoned(&terms.proposal_digest)?
+    {
+        refresh.proposed_members = reshare.list_descriptors();
+    }
+    Ok(refresh)
 }
 
 /// Erases the keys even if the transitions cannot be saved, as on a full disk. A start without those

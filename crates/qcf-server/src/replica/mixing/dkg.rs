@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use qcf_ceremony::RosterKeys;
-use qcf_consensus::{Channel, PeerSender, Runtime};
+use qcf_consensus::Runtime;
 use qcf_mixnet::{KeySet, KeyShares, Opening, ReceiverSecret};
 use qcf_protocol::{
     Digest, ServerIndex,
@@ -23,10 +23,7 @@ use super::{
 use crate::{
     hooks::MixingFault,
     ledger::mixing::{Dkg, Keys},
-    replica::{
-        Tip,
-        peers::messages::{PendingMessage, encode_message},
-    },
+    replica::Tip,
 };
 
 /// The prices on the meter, for each server of the roster.
@@ -68,7 +65,7 @@ pub async fn run_dkgs<E: Runtime>(environment: Arc<Environment<E>>) -> anyhow::R
         // A member of a pending roster serves no client, so it cannot know that its tip is current.
         let is_guest = tip.membership.is_none()
             && keys.find_receiver_roster().is_some()
-            && tip.network.get_config().compute_digest() == tip.ledger.config_digest;
+            && tip.is_in_latest_epoch();
         if let Some(dkg) = dkg.filter(|_| is_guest || environment.is_current(&tip)) {
             let own = match &mut participation {
                 Some(own) => own,
@@ -207,15 +204,12 @@ impl Participation {
             (environment.get_now_ms(), environment.convert_to_ms(RESUBMISSION_INTERVAL));
         for (transaction, submission_ms) in &mut self.transactions {
             if submission_ms.is_none_or(|submission_ms| now_ms >= submission_ms + interval_ms)
-                && tip
-                    .ledger
-                    .check_transaction(&tip.network, tip.ledger.time_ms, transaction, |_, _| None)
-                    .is_ok()
+                && tip.takes_transaction(transaction)
             {
                 *submission_ms = Some(now_ms);
                 match tip.membership {
                     Some(_) => environment.submit_transaction(transaction.clone()).await?,
-                    None => send_to_members(environment, tip, transaction.clone()),
+                    None => environment.peers.send_to_members(tip, transaction.clone()),
                 }
             }
         }
@@ -244,18 +238,6 @@ async fn load_receiver_membership<E: Runtime>(
         }))
     };
     environment.run_blocking(load).await
-}
-
-/// Gossips `transaction` for a server that proposes no block. The continuing members admit it.
-fn send_to_members<E: Runtime>(
-    environment: &Environment<E>,
-    tip: &Tip,
-    transaction: Arc<Transaction>,
-) {
-    let members = tip.network.get_config().roster.members.iter();
-    let recipients = Vec::from_iter(members.map(|member| member.descriptor.identity_key));
-    let message = PendingMessage { transactions: vec![transaction], ..PendingMessage::default() };
-    environment.peers.send(Channel::Pending, &recipients, encode_message(&message));
 }
 
 /// Fails only if a block has taken an invalid dealing.

@@ -234,7 +234,9 @@ impl<E: Runtime> Replica<E> {
         // A member of a pending roster gossips only its steps in a reshare.
         if self.epoch.find_index(&peer).is_none() {
             (message.submissions, message.groups) = Default::default();
-            message.transactions.retain(|it| matches!(**it, Transaction::Statement(_)));
+            (message.transactions).retain(|it| {
+                matches!(**it, Transaction::Statement(_) | Transaction::ReshareStep(_))
+            });
         }
         if let Some((index, root)) = self.epoch.find_index(&peer).zip(message.nonce_root) {
             self.pending.nonces.insert_peer_root(index, root, self.time.now_ms);

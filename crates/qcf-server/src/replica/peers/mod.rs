@@ -20,14 +20,14 @@ use bytes::Bytes;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender};
-use qcf_protocol::{Descriptor, Roster};
+use qcf_protocol::{Descriptor, Roster, mixing::Transaction};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
-    Status,
+    Status, Tip,
     time::{RoundTrips, Time, to_ms},
 };
-use messages::{Query, QueryKind, QueryResponse, RecoveryMessage, encode_message};
+use messages::{PendingMessage, Query, QueryKind, QueryResponse, RecoveryMessage, encode_message};
 
 /// After this long, the response to a query of the event loop counts as unsolicited.
 const QUERY_TIMEOUT: RoundTrips = RoundTrips(20.0);
@@ -84,6 +84,15 @@ impl AsRef<[u8]> for UnsentResponse {
 }
 
 impl Peers {
+    /// Gossips `transaction` for a server that proposes no block. The members that expect it admit it.
+    pub fn send_to_members(&self, tip: &Tip, transaction: Arc<Transaction>) {
+        let members = tip.network.get_config().roster.members.iter();
+        let recipients = Vec::from_iter(members.map(|member| member.descriptor.identity_key));
+        let message =
+            PendingMessage { transactions: vec![transaction], ..PendingMessage::default() };
+        self.send(Channel::Pending, &recipients, encode_message(&message));
+    }
+
     /// `first_query_id` is random, so that a response to an earlier run of this server matches no
     /// query.
     pub fn new(peer_sender: Arc<dyn PeerSender>, first_query_id: u64) -> Self {

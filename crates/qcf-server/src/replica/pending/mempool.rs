@@ -60,7 +60,7 @@ pub enum QueueKind {
 /// Transactions of very different sizes and rates, which must not delay each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TransactionKind {
-    /// A hop, a server's statement or a request for a handover.
+    /// A hop, a server's statement or a request for a reshare or a handover.
     Step,
     Slice,
     Envelopes,
@@ -90,9 +90,11 @@ impl TransactionKind {
 
     pub fn from_transaction(transaction: &Transaction) -> Self {
         match transaction {
-            Transaction::Hop(_) | Transaction::Statement(_) | Transaction::Handover(_) => {
-                Self::Step
-            }
+            Transaction::Hop(_)
+            | Transaction::Statement(_)
+            | Transaction::Handover(_)
+            | Transaction::Reshare(_)
+            | Transaction::ReshareStep(_) => Self::Step,
             Transaction::Slice(_) => Self::Slice,
             Transaction::Envelopes(_) => Self::Envelopes,
             Transaction::Revocation(_) => Self::Revocation,

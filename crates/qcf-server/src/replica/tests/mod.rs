@@ -13,8 +13,9 @@ use std::{
 use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use futures::StreamExt;
-use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys};
+use qcf_ceremony::{PendingHandover, RestoreMark, RosterKeys, Terms};
 use qcf_consensus::{Channel, Inbound, PeerKey, Tuning};
+use qcf_crypto::{Digest, multisig};
 use qcf_crypto::{
     ed25519::SigningKey,
     meter::{self, Meter},
@@ -171,8 +172,39 @@ impl KeySource for FixedKeys {
         &self,
         _config: &Config,
         _time_ms: u64,
-    ) -> anyhow::Result<Option<(PendingHandover, SigningKey)>> {
+    ) -> anyhow::Result<Option<PendingHandover>> {
         Ok(None)
+    }
+
+    fn load_identity(&self) -> anyhow::Result<SigningKey> {
+        unreachable!("no reshare is pending")
+    }
+
+    fn is_abandoned(&self, _: &Digest) -> anyhow::Result<bool> {
+        unreachable!("no reshare is pending")
+    }
+
+    fn load_or_create_signing_key(
+        &self,
+        _: &Terms,
+        _: u32,
+    ) -> anyhow::Result<multisig::SigningKey> {
+        unreachable!("no reshare is pending")
+    }
+
+    fn find_signing_key(
+        &self,
+        _: &multisig::PublicKeyBytes,
+    ) -> anyhow::Result<Option<multisig::SigningKey>> {
+        unreachable!("no reshare is pending")
+    }
+
+    fn has_saved_keys(&self, _: &Terms, _: &Roster) -> anyhow::Result<bool> {
+        unreachable!("no reshare is pending")
+    }
+
+    fn save_roster_keys(&self, _: &Terms, _: &Roster, _: &RosterKeys) -> anyhow::Result<()> {
+        unreachable!("no reshare is pending")
     }
 
     fn load_loss_height(&self) -> Option<u64> {

@@ -36,13 +36,9 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
     .concat();
 
     let quorum = current.roster.get_quorum();
-    let next_step = match (approvals.len() >= quorum, file.needs_ceremony()) {
-        (false, _) => "approve",
-        (true, true) => "join",
-        (true, false) => {
-            file.build_change(trusted).or_bad_input()?;
-            "submit"
-        }
+    let next_step = match approvals.len() >= quorum {
+        false => "approve",
+        true => file.build_change(trusted).or_bad_input().map(|_| "submit")?,
     };
     let next_step = if proposal.expiry_ms.is_some() { next_step } else { "propose" };
     let mut lines =
@@ -51,7 +47,7 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
     lines.extend(added.iter().map(|line| format!("+ {line}")));
     lines.extend(describe_upgrade(&current.parameters, &proposal.parameters));
     if let Some(servers) = &proposal.descriptors {
-        lines.push(format!("A ceremony reshares the master key to {} servers.", servers.len()));
+        lines.push(format!("The servers reshare the master key to {} servers.", servers.len()));
     }
     lines.push(match proposal.expiry_ms {
         Some(expiry_ms) => format!("Expires: {}", format_time(expiry_ms)),

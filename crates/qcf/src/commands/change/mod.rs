@@ -20,10 +20,7 @@ use qcf_server::config::ServerConfig;
 use serde_json::json;
 
 use self::inspect::describe_change;
-use super::{
-    ceremony::member::{MemberArguments, classify_error},
-    proxy::ProxyArguments,
-};
+use super::proxy::ProxyArguments;
 use crate::{
     commands::output_file::check_output_file,
     describe::format_time,
@@ -61,17 +58,21 @@ pub enum Command {
         #[arg(required = true, value_name = "APPROVAL")]
         approvals: Vec<PathBuf>,
     },
-    /// Take part in the reshare, on each server of the new roster
+    /// Let this server take part in a reshare that it has abandoned (offline). It needs no command for any other
     Join {
         /// The change file, with a quorum of approvals
         file: PathBuf,
-        #[command(flatten)]
-        member: MemberArguments,
-        /// Where to write the change file with the ceremony's result [default: FILE]
+        /// The server's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Scripts for release 0.3 pass it, and the command no longer waits
+        #[arg(long, hide = true)]
+        timeout_s: Option<u64>,
+        /// Where to write a copy of the change file
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
     },
-    /// Withdraw this server's consent to a reshare that it has completed (offline)
+    /// Keep this server out of a reshare and of its handover (offline)
     Abandon {
         /// The change file
         file: PathBuf,
@@ -79,7 +80,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Wait until the new roster is ready, submit the change, and return when its epoch has started
+    /// Submit the change, wait for any reshare, and return when its epoch has started
     Submit {
         /// The change file
         file: PathBuf,
@@ -121,8 +122,8 @@ pub fn run(command: Command) -> CommandResult {
             approve_change(&file, &digest, &operator_key, &output)
         }
         Command::Collect { file, approvals } => collect_approvals(&file, &approvals),
-        Command::Join { file, member, output } => {
-            join_reshare(&file, &member, output.as_ref().unwrap_or(&file))
+        Command::Join { file, config, output, .. } => {
+            join_reshare(&file, &config, output.as_deref())
         }
         Command::Abandon { file, config } => abandon_reshare(&file, &config),
         Command::Submit { file, timeout_s, connection } => {
@@ -177,41 +178,55 @@ fn collect_approvals(arguments: &FileArguments, paths: &[PathBuf]) -> CommandRes
     describe_change(&file, &network)
 }
 
-fn join_reshare(path: &Path, arguments: &MemberArguments, output: &Path) -> CommandResult {
-    let mut file = ChangeFile::load(path).or_bad_input()?;
-    check_output_file(output, "change file", |path| ChangeFile::load(path).is_ok())
-        .or_bad_input()?;
-    let member = arguments.open()?;
-    let network = load_network(&member.config.network_file).or_bad_input()?;
-    let linger =
-        file.join(&network, &member.keys, member.build_options()).map_err(classify_error)?;
-    file.save(output)?;
-    member.finish(linger);
+fn join_reshare(path: &Path, config_file: &Path, output: Option<&Path>) -> CommandResult {
+    let (file, config, keys) = open_reshare(path, config_file)?;
+    let mut network = load_network(&config.network_file).or_bad_input()?;
+    network.restore_transitions(keys.load_intact_transitions()?).or_bad_input()?;
+    file.build_change(&network).or_bad_input()?;
+    if let Some(output) = output {
+        check_output_file(output, "change file", |path| ChangeFile::load(path).is_ok())
+            .or_bad_input()?;
+        file.save(output)?;
+    }
+    keys.set_abandoned(&file.get_proposal().compute_digest(), false)?;
+    let (digest, output) = (file.compute_short_digest().to_string(), output.unwrap_or(path));
     let text = format!(
-        "Every member has stored its new keys. New servers now start `qcf server run`, and copy \
-        the logs.\nAnyone can then run: qcf change submit {}",
+        "This server takes part in {digest} while `qcf server run` is running.\n\
+        Anyone can start that reshare: qcf change submit {}",
         output.display()
     );
-    let digest = file.compute_short_digest().to_string();
     Ok(Report::new(json!({ "digest": digest, "change_file": output }), text))
 }
 
 fn abandon_reshare(path: &Path, config_file: &Path) -> CommandResult {
-    let file = ChangeFile::load(path).or_bad_input()?;
-    let config = ServerConfig::load(config_file).or_bad_input()?;
-    let keys = KeyDirectory::open(&config.key_directory).or_bad_input()?;
-    let digest = file.compute_short_digest().to_string();
-    if !keys.withdraw_consent(&file.get_proposal().compute_digest())? {
-        return Err(CommandError::bad_input(anyhow!(
-            "this server does not consent to {digest}: it has not completed that reshare, has \
-            joined another since, or has abandoned it already"
-        )));
+    let (file, _, keys) = open_reshare(path, config_file)?;
+    let (digest, proposal_digest) =
+        (file.compute_short_digest().to_string(), file.get_proposal().compute_digest());
+    if keys.is_abandoned(&proposal_digest)? {
+        let error =
+            anyhow!("this server does not consent to {digest}: it has abandoned it already");
+        return Err(CommandError::bad_input(error));
     }
+    keys.set_abandoned(&proposal_digest, true)?;
     let text = format!(
         "This server no longer consents to {digest}. Its earlier statements expire in {} s.",
         READINESS_LIFETIME_MS / 1000
     );
     Ok(Report::new(json!({ "digest": digest }), text))
+}
+
+fn open_reshare(
+    path: &Path,
+    config_file: &Path,
+) -> Result<(ChangeFile, ServerConfig, KeyDirectory), CommandError> {
+    let file = ChangeFile::load(path).or_bad_input()?;
+    if file.get_proposal().descriptors.is_none() {
+        let error = anyhow!("the proposal keeps the roster, so it has no reshare");
+        return Err(CommandError::bad_input(error));
+    }
+    let config = ServerConfig::load(config_file).or_bad_input()?;
+    let keys = KeyDirectory::open(&config.key_directory).or_bad_input()?;
+    Ok((file, config, keys))
 }
 
 /// Returns `network` without `epoch` and the later ones, which is what a change to `epoch` verifies against.
@@ -240,7 +255,7 @@ fn submit_file(
             last_line = line.into();
         }
         let is_late = timeout.is_some_and(|timeout| start_time.elapsed() > timeout);
-        ensure!(!is_late, "timed out, and nothing was submitted. {line}");
+        ensure!(!is_late, "timed out before the handover; submitting again continues. {line}");
         Ok(())
     };
     let classify_error = |error: anyhow::Error| match error.downcast_ref() {

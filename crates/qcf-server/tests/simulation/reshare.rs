@@ -1,0 +1,254 @@
+//! Reshares of the master key through the ledger, beside dead and lying dealers and helpers.
+
+use qcf_crypto::threshold::{MasterShare, PublicPolynomial, ShareVerifier};
+use qcf_protocol::change::reshare::{ReshareStage, ReshareStep};
+use qcf_server::MixingFault;
+use qcf_store::fault_injection::PowerLoss;
+use qcf_testing::{
+    byzantine::WithheldSteps,
+    cluster::{Cluster, Setup},
+};
+
+/// Allows for one attempt that times out, and for the reshare of a mixing key.
+const CHANGE_TIMEOUT_MS: u64 = 60_000;
+
+#[test]
+fn the_roster_is_replaced_grown_and_shrunk_with_new_keys_and_the_same_master_key() {
+    Setup { spare_count: 4, ..Setup::for_mixing(4) }.run(async |cluster| {
+        cluster.get_send_terms().await;
+        for members in [vec![4, 1, 2, 3], vec![1, 2, 3, 4, 5, 6, 7], vec![7, 6, 5, 4, 3]] {
+            let old = cluster.network.get_config().roster.clone();
+            cluster.start_sends(1).await;
+            cluster.wait_for_acceptances(5000).await;
+            start_reshare(cluster, members).await;
+            let duration_ms = wait_for_handover(cluster).await;
+            assert!(duration_ms < 15_000, "the change took {duration_ms} ms");
+            check_shares(cluster).await;
+            let mut members = cluster.network.get_config().roster.members.iter();
+            assert!(
+                members.all(|new| old.members.iter().all(|it| it.signing_key != new.signing_key))
+            );
+        }
+        cluster.wait_for_deliveries(90_000).await;
+    });
+}
+
+#[test]
+fn f_servers_that_die_at_any_stage_stop_nothing_and_get_their_shares_when_they_return() {
+    let stages: [fn(Option<ReshareStage>) -> bool; 4] = [
+        |_| true,
+        |stage| matches!(stage, Some(ReshareStage::Dealing(_))),
+        |stage| matches!(stage, Some(ReshareStage::Delivering(_))),
+        |stage| matches!(stage, Some(ReshareStage::Finished(_))),
+    ];
+    for is_reached in stages {
+        Setup::for_mixing(7).run(async |cluster| {
+            cluster.get_send_terms().await;
+            start_reshare(cluster, vec![0, 1, 2, 3, 4, 5, 7]).await;
+            cluster.wait_until("the stage", 20_000, |it| is_reached(find_stage(it))).await;
+            for server in [0, 1] {
+                cluster.crash_server(server).await;
+            }
+            wait_for_handover(cluster).await;
+            for server in [0, 1] {
+                cluster.start_server(server).await;
+            }
+            check_shares(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn f_liars_do_not_stop_a_reshare_at_any_step() {
+    let attacks: [fn(&mut Cluster, usize); 5] = [
+        |it, server| it.add_attack(server, WithheldSteps(|_| true)),
+        |it, server| it.add_attack(server, WithheldSteps(is_dealing)),
+        |it, server| it.add_attack(server, WithheldSteps(is_delivery)),
+        |it, server| it.add_attack(server, MixingFault::InvalidDealing),
+        |it, server| it.add_attack(server, MixingFault::InvalidDelivery),
+    ];
+    for (index, add_attack) in attacks.into_iter().enumerate() {
+        println!("attack {index}");
+        Setup::for_mixing(7).run(async |cluster| {
+            cluster.get_send_terms().await;
+            // One liar is removed, and one stays.
+            (0..2).for_each(|server| add_attack(cluster, server));
+            start_reshare(cluster, vec![7, 1, 2, 3, 4, 5, 6]).await;
+            wait_for_handover(cluster).await;
+            check_shares(cluster).await;
+        });
+    }
+}
+
+/// Honest dealings are held back until a block has taken a faulty one.
+#[test]
+fn a_complaint_removes_an_invalid_dealing_and_another_replaces_it() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        cluster.add_attack(0, MixingFault::InvalidDealing);
+        let set_withheld = |cluster: &Cluster, is_withheld| {
+            for server in &cluster.servers[1..] {
+                *server.hooks.withheld_steps.lock() = is_withheld;
+            }
+        };
+        set_withheld(cluster, Some(is_dealing));
+        start_reshare(cluster, vec![0, 1, 2, 3]).await;
+        let has_dealt =
+            |it: &Cluster| matches!(find_stage(it), Some(ReshareStage::Dealing(done)) if done.contains(0));
+        cluster.wait_until("the faulty dealing", 20_000, has_dealt).await;
+        set_withheld(cluster, None);
+        wait_for_handover(cluster).await;
+        check_shares(cluster).await;
+        let tip = cluster.get_replica(1).unwrap().get_tip().unwrap();
+        let dealers = &tip.get_ledger().get_reshares().applied.as_ref().unwrap().dealers;
+        assert!(dealers.iter().map(|(share_index, _)| *share_index).eq(1..4));
+    });
+}
+
+/// Of the 5 helpers, 2 lie, so exactly the threshold of 3 is honest. The liars stop before the absent
+/// servers return, which leaves no quorum without those.
+#[test]
+fn absent_servers_get_their_shares_without_the_liars_even_after_two_reshares() {
+    Setup::for_mixing(7).run(async |cluster| {
+        cluster.get_send_terms().await;
+        (0..2).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDelivery));
+        for server in [5, 6] {
+            cluster.crash_server(server).await;
+        }
+        for _ in 0..2 {
+            start_reshare(cluster, (0..7).collect()).await;
+            wait_for_handover(cluster).await;
+        }
+        cluster.run_for(3000).await;
+        for server in [0, 1] {
+            cluster.crash_server(server).await;
+        }
+        for server in [5, 6] {
+            cluster.start_server(server).await;
+        }
+        check_shares(cluster).await;
+    });
+}
+
+#[test]
+fn a_reshare_survives_a_power_loss_everywhere_at_every_stage() {
+    let stages: [fn(Option<ReshareStage>) -> bool; 4] = [
+        |stage| matches!(stage, Some(ReshareStage::Announcing(done)) if done.get_count() > 0),
+        |stage| matches!(stage, Some(ReshareStage::Dealing(_))),
+        |stage| matches!(stage, Some(ReshareStage::Delivering(_))),
+        |stage| matches!(stage, Some(ReshareStage::Finished(_))),
+    ];
+    for is_reached in stages {
+        Setup::for_mixing(4).run(async |cluster| {
+            cluster.get_send_terms().await;
+            start_reshare(cluster, vec![4, 1, 2, 3]).await;
+            cluster.wait_until("the stage", 20_000, |it| is_reached(find_stage(it))).await;
+            cluster.stop_server(4, PowerLoss::DropAll).await;
+            cluster.restart_founders(PowerLoss::DropAll).await;
+            cluster.start_server(4).await;
+            wait_for_handover(cluster).await;
+            check_shares(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn nothing_is_dealt_while_more_than_f_operators_have_abandoned_the_proposal() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        start_reshare(cluster, vec![0, 1, 2, 3]).await;
+        let digest = cluster.clients.change.as_ref().unwrap().proposal.compute_digest();
+        for server in &cluster.servers[..2] {
+            server.disk.keys.lock().abandoned_proposals.insert(digest);
+        }
+        cluster.run_for(12_000).await;
+        assert_eq!(
+            find_stage(cluster),
+            Some(ReshareStage::Announcing([2, 3].into_iter().collect()))
+        );
+        cluster.servers[0].disk.keys.lock().abandoned_proposals.clear();
+        wait_for_handover(cluster).await;
+        // The last operator cannot keep the others from the change, and its server stays a member.
+        check_shares(cluster).await;
+    });
+}
+
+#[test]
+fn a_retry_replaces_a_reshare_whose_new_server_never_runs() {
+    Setup { spare_count: 2, ..Setup::for_mixing(4) }.run(async |cluster| {
+        cluster.get_send_terms().await;
+        cluster.propose_reshare(vec![4, 1, 2, 3]);
+        cluster.run_for(8000).await;
+        assert_eq!(find_stage(cluster), Some(ReshareStage::Announcing(Default::default())));
+        let first = Box::new(cluster.clients.change.clone().unwrap());
+        start_reshare(cluster, vec![5, 1, 2, 3]).await;
+        let start_ms = cluster.get_time_ms();
+        while cluster.network.get_config().epoch == 0 {
+            assert!(cluster.get_time_ms() < start_ms + 15_000, "timeout: the handover");
+            let _ = cluster.get_replica(0).unwrap().request_reshare(first.clone());
+            cluster.run_for(300).await;
+        }
+        assert_eq!(cluster.list_members(), [5, 1, 2, 3]);
+    });
+}
+
+#[test]
+#[ignore = "takes minutes of CPU time"]
+fn thirteen_of_forty_are_replaced_beside_thirteen_liars() {
+    Setup { spare_count: 13, ..Setup::for_mixing(40) }.run(async |cluster| {
+        cluster.get_send_terms().await;
+        (0..7).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDealing));
+        (27..33).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDelivery));
+        start_reshare(cluster, (40..53).chain(13..40).collect()).await;
+        println!("the change took {} ms", wait_for_handover(cluster).await);
+        check_shares(cluster).await;
+    });
+}
+
+async fn start_reshare(cluster: &mut Cluster, members: Vec<usize>) {
+    let roster_size = cluster.setup.roster_size;
+    for &server in members.iter().filter(|&&server| server >= roster_size) {
+        cluster.start_server(server).await;
+    }
+    cluster.propose_reshare(members);
+}
+
+async fn wait_for_handover(cluster: &mut Cluster) -> u64 {
+    let epoch = cluster.clients.change.as_ref().unwrap().proposal.epoch;
+    let has_started = |cluster: &Cluster| cluster.network.get_config().epoch == epoch;
+    cluster.wait_until("the handover", CHANGE_TIMEOUT_MS, has_started).await
+}
+
+/// Returns the stage that server 3 has committed.
+fn find_stage(cluster: &Cluster) -> Option<ReshareStage> {
+    Some(cluster.get_replica(3)?.get_tip()?.create_reshare_report()?.stage)
+}
+
+/// Checks that every honest member votes, and that their shares yield a key of the founding master key.
+async fn check_shares(cluster: &mut Cluster) {
+    cluster.wait_for_members().await;
+    let (roster, identities) = (&cluster.network.get_config().roster, [b"identity"]);
+    let polynomial = PublicPolynomial::decode(&roster.polynomial).unwrap();
+    let verifier = ShareVerifier::new(polynomial, &identities, &mut cluster.rng);
+    let shares = cluster.list_honest_members().into_iter().map(|server| {
+        let tip = cluster.get_replica(server).unwrap().get_tip().unwrap();
+        let (index, keys) = tip.membership.as_ref().unwrap();
+        let bytes = MasterShare::from_bytes(&keys.share).unwrap().issue_key_shares(&identities);
+        verifier
+            .decode_share(roster.members[usize::from(*index)].share_index.into(), &bytes)
+            .unwrap()
+    });
+    let (valid, invalid) = verifier.verify_shares(shares.collect(), &mut cluster.rng);
+    assert!(invalid.is_empty(), "invalid shares: {invalid:?}");
+    assert!(verifier.combine_shares(&valid).is_some());
+    assert_eq!(roster.polynomial[0], cluster.keys.network.get_config().roster.polynomial[0]);
+    assert_eq!(cluster.peers.lock().find_double_signing(), None);
+}
+
+fn is_dealing(step: &ReshareStep) -> bool {
+    matches!(step, ReshareStep::Dealing(_))
+}
+
+fn is_delivery(step: &ReshareStep) -> bool {
+    matches!(step, ReshareStep::Delivery { .. })
+}
