@@ -50,6 +50,11 @@ impl KeyDirectory {
         let _lock = self.acquire_lock()?;
         let attempt = self.create_attempt(roster.version, terms.proposal_digest)?;
         attempt.store_terms(terms)?;
+        // An earlier attempt of this reshare may have stored a share of another polynomial.
+        if omit_damaged(attempt.load_keys())?.is_none_or(|(stored, _)| stored != *roster) {
+            attempt.store_signing_key(&keys.signing_key)?;
+            attempt.erase_keys()?;
+        }
         attempt.store_keys(roster, keys)?;
         for (_, other) in self.list_attempts(|version| version == roster.version)? {
             other.erase_consent()?;
@@ -60,10 +65,11 @@ impl KeyDirectory {
     /// Returns whether [`Self::save_roster_keys`] has completed, and the keys are intact.
     pub fn has_saved_keys(&self, terms: &Terms, roster: &Roster) -> Result<bool, Error> {
         let attempt = self.get_attempt(roster.version, terms.proposal_digest);
-        Ok(attempt.has_consent()? && omit_damaged(attempt.load_keys())?.is_some())
+        let stored = omit_damaged(attempt.load_keys())?;
+        Ok(attempt.has_consent()? && stored.is_some_and(|(stored, _)| stored == *roster))
     }
 
-    /// While a proposal is abandoned, this server neither deals nor helps for it, connects to none of its
+    /// While a proposal is abandoned, this server posts no step for it, connects to none of its
     /// new servers, and does not sign that it is ready.
     pub fn set_abandoned(&self, proposal_digest: &Digest, is_abandoned: bool) -> Result<(), Error> {
         let file = self.get_abandonment_file(proposal_digest);

@@ -98,8 +98,6 @@ pub enum MixingFault {
     InvalidCheckShares,
     /// Its dealings give every other server invalid shares, also of the master key.
     InvalidDealing,
-    /// As a helper in a reshare of the master key, it delivers invalid subshares.
-    InvalidDelivery,
 }
 
 /// The server as shipped.

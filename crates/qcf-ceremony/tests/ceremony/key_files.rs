@@ -113,7 +113,7 @@ fn failed_erasure_of_an_expired_reshare_keeps_its_terms_for_the_next() {
         assert!(result.is_err() && terms.try_exists().unwrap(), "file {index}");
     }
     fs::write(&terms, [0; 85]).unwrap();
-    for name in ["roster.key", "endorsements", "terms-copy"] {
+    for name in ["roster.key", "signing.key", "terms-copy"] {
         let _ = fs::remove_file(terms.with_file_name(name));
     }
     server.keys.erase_abandoned_keys(network.get_config(), 0).unwrap();

@@ -1,29 +1,32 @@
-//! Reshares the master key so that every member gets its share, including one that takes no part.
+//! Reshares the master key with dealings that everyone can verify, so that a member which takes no part
+//! still gets its share.
 //!
-//! Each dealer shares its master share and a few random scalars among the *helpers*, with a low
-//! threshold. The random scalars become the coefficients of the new polynomial, as in the distributed
-//! polynomial sampling of Das, Xiang, Kokoris-Kogias and Ren. Each helper then *delivers* to every
-//! member a *subshare*: its share of that member's new share. `docs/reshare.md` has the argument.
+//! Each dealer shares its master share, and encrypts each evaluation to its member's signing key. The
+//! new shares interpolate the dealings (Desmedt and Jajodia). `docs/reshare.md` is the specification.
 
 mod dealing;
-mod delivery;
+mod multiples;
 #[cfg(test)]
 mod tests;
 
-use std::{ops::Deref, time::Duration};
+use std::time::Duration;
 
-use blstrs::{G1Affine, G1Projective, Scalar};
+use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use borsh::{BorshDeserialize, BorshSerialize};
-use group::{Group, ff::Field};
-
-pub use self::{
-    dealing::{Dealing, HelperKey, HelperSecret, Row},
-    delivery::Delivery,
+use group::{
+    Group,
+    ff::{Field, PrimeField},
 };
+use sha2::{Digest as _, Sha512};
+use zeroize::Zeroizing;
+
+pub use self::dealing::{Dealing, DealingVerifier};
 use crate::{
-    Digest,
-    hash::derive_key,
+    CryptoError, Digest,
+    hash::encode_labeled,
+    ibe::G1Bytes,
     meter,
+    multisig::{PublicKeyBytes, SigningKey},
     threshold::{PublicPolynomial, compute_lagrange_coefficients, get_evaluation_point, sum_g1},
 };
 
@@ -32,75 +35,65 @@ const G1_MULTIPLICATION_COST: Duration = Duration::from_micros(100);
 const G2_MULTIPLICATION_COST: Duration = Duration::from_micros(200);
 const G1_TERM_COST: Duration = Duration::from_micros(35);
 
-/// The identity and the sizes of one attempt. Members and helpers have their indexes in the new
-/// roster, which are also their share indexes.
+/// The identity and the sizes of one attempt. A member has its index in the new roster, which is also
+/// its share index. A dealer has its share index in the current one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reshare {
     pub id: Digest,
-    /// The number of dealings, which is the old threshold.
-    pub dealer_count: u16,
-    /// A lower bound on the honest ones among them. It is positive.
-    pub honest_dealer_count: u16,
     pub member_count: u16,
     /// The number of new shares that determine the master secret.
     pub threshold: u16,
-    /// The number of subshares that determine a new share. That many helpers together learn the
-    /// master secret.
-    pub helper_threshold: u16,
+    /// Without proofs, a dealing is about 25 times smaller, and only a member can check its evaluation.
+    pub has_proofs: bool,
 }
 
 /// Secret scalars, which are overwritten on drop.
 struct Scalars(Vec<Scalar>);
 
-/// One coefficient of the new polynomial: a weighted sum of the constant terms in one column of the
-/// dealings.
-struct Combination {
-    column: usize,
-    /// One for each dealer.
-    weights: Vec<Scalar>,
-}
-
 impl Reshare {
-    /// Returns the number of polynomials in a dealing: one for the share, and the random ones.
-    fn count_columns(&self) -> usize {
-        1 + usize::from(self.threshold - 1).div_ceil(self.honest_dealer_count.into())
-    }
-
-    /// The constant term interpolates the old shares. The others are rows of a Vandermonde matrix, of
-    /// which any `honest_dealer_count` dealers form an invertible part, so they are uniform.
-    fn list_combinations(&self, dealer_indexes: &[u16]) -> Vec<Combination> {
-        let indexes = || dealer_indexes.iter().map(|&index| u32::from(index));
-        let first = Combination { column: 0, weights: compute_lagrange_coefficients(indexes()) };
-        let (random_count, row_count) = (self.threshold - 1, self.honest_dealer_count);
-        let others = (0..random_count).map(|index| {
-            let exponent = [u64::from(index % row_count)];
-            Combination {
-                column: 1 + usize::from(index / row_count),
-                weights: indexes().map(|it| to_point(it).pow_vartime(exponent)).collect(),
-            }
-        });
-        [first].into_iter().chain(others).collect()
-    }
-
-    /// Encrypts or decrypts `value`. `label` and `indexes` name it within this attempt.
-    fn apply_pad(
+    /// Returns the commitments to the new polynomial. `dealings` are of as many distinct dealers as the
+    /// old threshold, and have passed [`Self::check_dealing`].
+    pub fn combine_commitments(
         &self,
-        label: &str,
-        secret: &[u8],
-        indexes: [u16; 2],
-        value: [u8; 32],
-    ) -> [u8; 32] {
-        let pad =
-            derive_key(label, secret, &[&self.id.0, indexes.map(u16::to_le_bytes).as_flattened()]);
-        std::array::from_fn(|index| value[index] ^ pad[index])
+        dealings: &[(u16, &Dealing)],
+    ) -> Result<Vec<G1Bytes>, CryptoError> {
+        let polynomials = dealings.iter().map(|(_, it)| PublicPolynomial::decode(&it.commitments));
+        let (polynomials, weights) =
+            (polynomials.collect::<Result<Vec<_>, _>>()?, compute_weights(dealings));
+        Ok(Vec::from_iter((0..usize::from(self.threshold)).map(|degree| {
+            G1Bytes(sum_points(polynomials.iter().map(|it| it.0[degree]), &weights).to_compressed())
+        })))
     }
-}
 
-impl Deref for Scalars {
-    type Target = [Scalar];
+    /// Returns the new master share of `member`, as a big-endian scalar. Fails if no round of some
+    /// dealing decrypts to the committed evaluation.
+    pub fn open_share(
+        &self,
+        member: u16,
+        signing_key: &SigningKey,
+        dealings: &[(u16, &Dealing)],
+    ) -> Result<Zeroizing<[u8; 32]>, CryptoError> {
+        let private_key = Scalars(vec![decode_scalar(&signing_key.to_bytes())?]);
+        let mut share = Scalars(vec![Scalar::ZERO]);
+        for ((dealer, dealing), weight) in dealings.iter().zip(compute_weights(dealings)) {
+            let expected = PublicPolynomial::decode(&dealing.commitments)?.evaluate(member.into());
+            let ciphertexts = dealing.ciphertexts.get(usize::from(member)).into_iter().flatten();
+            let decrypt_round = |((round, key), ciphertext)| {
+                let shared_point = multiply_secret(&decode_key(key).ok()?, &private_key.0[0]);
+                let pad = self.derive_pad([*dealer, round, member], &shared_point);
+                Some(decode_scalar(ciphertext).ok()? + pad)
+            };
+            let mut values =
+                (0..).zip(&dealing.hidden_keys).zip(ciphertexts).filter_map(decrypt_round);
+            let value = values.find(|value| G1Affine::from(commit_scalar(value)) == expected);
+            share.0[0] += weight * value.ok_or(CryptoError::InvalidSharing)?;
+        }
+        Ok(Zeroizing::new(share.0[0].to_bytes_be()))
+    }
 
-    fn deref(&self) -> &[Scalar] {
-        &self.0
+    /// `indexes` are those of the dealer, the round and the member.
+    fn derive_pad(&self, indexes: [u16; 3], shared_point: &G2Affine) -> Scalar {
+        hash_to_scalar("qcf-v3-reshare-pad", &(self.id, indexes, shared_point.to_compressed()))
     }
 }
 
@@ -111,25 +104,46 @@ impl Drop for Scalars {
     }
 }
 
-fn to_point(index: impl Into<u32>) -> Scalar {
+fn compute_weights(dealings: &[(u16, &Dealing)]) -> Vec<Scalar> {
+    compute_lagrange_coefficients(dealings.iter().map(|(dealer, _)| u32::from(*dealer)))
+}
+
+/// Reduces the big-endian SHA-512 of the labeled `value`.
+fn hash_to_scalar(label: &str, value: &impl BorshSerialize) -> Scalar {
+    let digest: [u8; 64] = Sha512::digest(&*Zeroizing::new(encode_labeled(label, value))).into();
+    let radix = Scalar::from_u128(u128::MAX) + Scalar::ONE;
+    let limbs =
+        digest.as_chunks().0.iter().map(|limb| Scalar::from_u128(u128::from_be_bytes(*limb)));
+    limbs.fold(Scalar::ZERO, |sum, limb| sum * radix + limb)
+}
+
+fn to_point(index: u16) -> Scalar {
     get_evaluation_point(index.into()).into()
 }
 
 /// `coefficients` start with the constant term.
-fn evaluate_polynomial(coefficients: &[Scalar], index: u16) -> Scalar {
-    let point = to_point(index);
+fn evaluate_polynomial(coefficients: &[Scalar], point: Scalar) -> Scalar {
     coefficients.iter().rfold(Scalar::ZERO, |sum, coefficient| sum * point + coefficient)
 }
 
-fn commit_scalar(scalar: &Scalar) -> G1Affine {
-    meter::add(G1_MULTIPLICATION_COST);
-    (G1Projective::generator() * scalar).into()
+fn decode_scalar(bytes: &[u8; 32]) -> Result<Scalar, CryptoError> {
+    Scalar::from_bytes_be(bytes).into_option().ok_or(CryptoError::InvalidScalar)
 }
 
-/// Returns the scalar of `bytes` if it is the evaluation for `index` of the committed `polynomial`.
-fn check_evaluation(polynomial: &PublicPolynomial, index: u16, bytes: &[u8; 32]) -> Option<Scalar> {
-    let scalar = Scalar::from_bytes_be(bytes).into_option()?;
-    (commit_scalar(&scalar) == polynomial.evaluate(index.into())).then_some(scalar)
+fn decode_key(key: &PublicKeyBytes) -> Result<G2Affine, CryptoError> {
+    meter::record(meter::Operation::G2Decoding, 1);
+    G2Affine::from_compressed(&key.0).into_option().ok_or(CryptoError::InvalidPoint)
+}
+
+fn commit_scalar(scalar: &Scalar) -> G1Projective {
+    meter::add(G1_MULTIPLICATION_COST);
+    G1Projective::generator() * scalar
+}
+
+/// Takes constant time.
+fn multiply_secret(point: &G2Affine, scalar: &Scalar) -> G2Affine {
+    meter::add(G2_MULTIPLICATION_COST);
+    (point * scalar).into()
 }
 
 /// `weights` are public.

@@ -1,137 +1,171 @@
-use blstrs::Scalar;
-use group::ff::Field;
+use std::time::Instant;
+
+use group::CurveAffine;
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::*;
-use crate::{CryptoError, ibe::G1Bytes, multisig::SigningKey, threshold::MasterShare};
+use super::{multiples::Multiples, *};
+use crate::threshold::MasterShare;
 
-/// The last `dealer_count` old members deal, and the last `threshold` new members help.
+/// The old sharing has a threshold of 3.
 struct Fixture {
     reshare: Reshare,
     old_coefficients: Vec<Scalar>,
-    secrets: Vec<HelperSecret>,
     signing_keys: Vec<SigningKey>,
-    dealings: Vec<(u16, Dealing)>,
+    member_keys: Vec<PublicKeyBytes>,
     rng: StdRng,
 }
 
 impl Fixture {
-    fn new(old_count: u16, member_count: u16) -> Self {
+    fn new(member_count: u16, has_proofs: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
-        let [old_fault_limit, fault_limit] = [old_count, member_count].map(|it| (it - 1) / 3);
-        let reshare = Reshare {
-            id: Digest([1; 32]),
-            dealer_count: old_count - old_fault_limit,
-            honest_dealer_count: old_count - 2 * old_fault_limit,
-            member_count,
-            threshold: member_count - fault_limit,
-            helper_threshold: member_count - 2 * fault_limit,
-        };
-        let old_coefficients =
-            Vec::from_iter((0..reshare.dealer_count).map(|_| Scalar::random(&mut rng)));
-        let secrets = Vec::from_iter((0..member_count).map(|_| HelperSecret::generate(&mut rng)));
-        let signing_keys = (0..member_count).map(|_| SigningKey::generate(&mut rng)).collect();
-        let create_dealing = |dealer| {
-            let share = evaluate_polynomial(&old_coefficients, dealer).to_bytes_be();
-            let keys = (0..).zip(&secrets).map(|(helper, secret): (u16, _)| {
-                (helper >= fault_limit).then(|| secret.derive_public_key(dealer))
-            });
-            let share = MasterShare::from_bytes(&share).unwrap();
-            (dealer, reshare.create_dealing(&share, &Vec::from_iter(keys), &mut rng))
-        };
-        let dealings = (old_fault_limit..old_count).map(create_dealing).collect();
-        Self { reshare, old_coefficients, secrets, signing_keys, dealings, rng }
+        let threshold = member_count - (member_count - 1) / 3;
+        let signing_keys =
+            Vec::from_iter((0..member_count).map(|_| SigningKey::generate(&mut rng)));
+        Self {
+            reshare: Reshare { id: Digest([1; 32]), member_count, threshold, has_proofs },
+            old_coefficients: (0..3).map(|_| Scalar::random(&mut rng)).collect(),
+            member_keys: signing_keys.iter().map(SigningKey::get_public_key).collect(),
+            signing_keys,
+            rng,
+        }
     }
 
-    fn list_dealers(&self) -> Vec<(u16, Vec<G1Bytes>)> {
-        self.dealings.iter().map(|(index, dealing)| (*index, dealing.commitments.clone())).collect()
+    fn create_dealing(&mut self, dealer: u16) -> Dealing {
+        let share = evaluate_polynomial(&self.old_coefficients, to_point(dealer)).to_bytes_be();
+        let share = MasterShare::from_bytes(&share).unwrap();
+        self.reshare.create_dealing(dealer, &share, &self.member_keys, &mut self.rng).unwrap()
     }
 
-    fn open_row(&self, position: usize, helper: u16) -> Option<Row> {
-        let (dealer, dealing) = &self.dealings[position];
-        let private_key = self.secrets[usize::from(helper)].derive_private_key(*dealer);
-        self.reshare.open_row(dealing, helper, &private_key)
+    fn create_verifier(&self) -> DealingVerifier {
+        DealingVerifier::new(self.reshare, self.member_keys.clone()).unwrap()
     }
 
-    fn create_deliveries(&mut self) -> Vec<(u16, Delivery)> {
-        let keys = Vec::from_iter(self.signing_keys.iter().map(SigningKey::get_public_key));
-        let Reshare { member_count, threshold, .. } = self.reshare;
-        Vec::from_iter((member_count - threshold..member_count).map(|helper| {
-            let rows = (self.dealings.iter().enumerate())
-                .map(|(position, (dealer, _))| (*dealer, self.open_row(position, helper).unwrap()));
-            let rows = Vec::from_iter(rows);
-            (helper, self.reshare.create_delivery(helper, &rows, &keys, &mut self.rng).unwrap())
-        }))
+    fn get_old_polynomial(&self) -> PublicPolynomial {
+        PublicPolynomial(self.old_coefficients.iter().map(|it| commit_scalar(it).into()).collect())
     }
 }
 
 #[test]
-fn every_member_gets_a_share_of_the_same_secret_from_the_honest_helpers_alone() {
-    for (old_count, member_count) in [(4, 4), (4, 10), (10, 5), (40, 40)] {
-        let mut fixture = Fixture::new(old_count, member_count);
-        let (reshare, dealers) = (fixture.reshare, fixture.list_dealers());
-        let polynomial = reshare.combine_commitments(&dealers).unwrap();
+fn every_member_opens_a_share_of_the_same_secret_with_its_own_key_only() {
+    for (member_count, has_proofs) in [(4, true), (4, false), (7, false)] {
+        let mut fixture = Fixture::new(member_count, has_proofs);
+        let (reshare, old) = (fixture.reshare, fixture.get_old_polynomial());
+        let dealings = [0, 2, 3].map(|dealer| (dealer, fixture.create_dealing(dealer)));
+        for (dealer, dealing) in &dealings {
+            assert_eq!(reshare.check_dealing(*dealer, dealing, &old), Ok(()));
+            assert!(reshare.check_dealing(dealer + 1, dealing, &old).is_err());
+            assert_eq!(borsh::object_length(dealing).unwrap(), reshare.get_dealing_size());
+        }
+        let dealings = dealings.map(|(dealer, it)| (dealer, it.extract_ciphertexts(|it| it != 1)));
+        let dealings = dealings.each_ref().map(|(dealer, dealing)| (*dealer, dealing));
+        let polynomial = reshare.combine_commitments(&dealings).unwrap();
         let polynomial = PublicPolynomial::decode(&polynomial).unwrap();
-        assert_eq!(polynomial.0.len(), usize::from(reshare.threshold));
-        assert_eq!(polynomial.0[0], commit_scalar(&fixture.old_coefficients[0]));
-        let mut deliveries = fixture.create_deliveries();
-        let fault_limit = usize::from(member_count - reshare.threshold);
-        for (_, delivery) in &mut deliveries[..fault_limit] {
-            delivery.ciphertexts.iter_mut().for_each(|ciphertext| ciphertext[31] ^= 1);
-        }
+        assert_eq!((polynomial.0.len(), polynomial.0[0]), (reshare.threshold.into(), old.0[0]));
+        let open_share = |member, owner: usize| {
+            reshare.open_share(member, &fixture.signing_keys[owner], &dealings)
+        };
         for member in [0, member_count - 1] {
-            let key = &fixture.signing_keys[usize::from(member)];
-            let share = reshare.open_share(member, key, &dealers, &deliveries).unwrap();
-            assert!(check_evaluation(&polynomial, member, &share).is_some());
-            let too_few = &deliveries[..deliveries.len() - 1];
-            let result = reshare.open_share(member, key, &dealers, too_few);
-            assert_eq!(result, Err(CryptoError::InvalidSharing));
+            let share = decode_scalar(&open_share(member, member.into()).unwrap()).unwrap();
+            assert_eq!(G1Affine::from(commit_scalar(&share)), polynomial.evaluate(member.into()));
         }
-        let other_key = &fixture.signing_keys[1];
-        assert!(reshare.open_share(0, other_key, &dealers, &deliveries).is_err());
-    }
-}
-
-/// Otherwise the faulty dealers would know a linear relation between the new coefficients.
-#[test]
-fn the_weights_of_each_column_are_a_vandermonde_matrix_of_at_most_the_honest_dealers() {
-    let reshare = Fixture::new(7, 13).reshare;
-    let combinations = reshare.list_combinations(&[0, 2, 3, 5, 6]);
-    assert!(combinations.iter().map(|it| it.column).eq([0, 1, 1, 1, 2, 2, 2, 3, 3]));
-    for (combination, exponent) in combinations[1..].iter().zip([0, 1, 2].into_iter().cycle()) {
-        assert_eq!(
-            combination.weights,
-            [1u64, 3, 4, 6, 7].map(|it| Scalar::from(it.pow(exponent)))
-        );
+        assert!(open_share(1, 1).is_err() && open_share(0, 1).is_err());
     }
 }
 
 #[test]
-fn a_dealing_must_share_its_dealers_share_and_have_exact_sizes() {
-    let fixture = Fixture::new(4, 4);
-    let old = PublicPolynomial(fixture.old_coefficients.iter().map(commit_scalar).collect());
-    let (dealer, dealing) = &fixture.dealings[0];
-    assert_eq!(fixture.reshare.verify_dealing(dealing, &old, *dealer), Ok(()));
-    assert!(fixture.reshare.verify_dealing(dealing, &old, dealer + 1).is_err());
-    let edits: [fn(&mut Dealing); 4] = [
-        |dealing| _ = dealing.commitments.pop(),
-        |dealing| dealing.commitments.push(dealing.commitments[1]),
-        |dealing| dealing.commitments[2].0[47] ^= 1,
-        |dealing| _ = dealing.ciphertexts.pop(),
+fn a_proof_covers_every_field_the_dealer_the_attempt_and_the_keys() {
+    let mut fixture = Fixture::new(4, true);
+    let (dealing, verifier) = (fixture.create_dealing(0), fixture.create_verifier());
+    assert_eq!(verifier.verify_proof(0, &dealing), Ok(()));
+    assert!(verifier.verify_proof(1, &dealing).is_err());
+    let edits: [fn(&mut Dealing); 9] = [
+        |dealing| dealing.commitments.swap(1, 2),
+        |dealing| dealing.hidden_keys.swap(0, 47),
+        |dealing| dealing.ciphertexts[3][47][31] ^= 1,
+        |dealing| dealing.ciphertexts[0][0] = [255; 32],
+        |dealing| dealing.opened_seeds[143][0] ^= 1,
+        |dealing| dealing.challenge.0[31] ^= 1,
+        |dealing| _ = dealing.ciphertexts[2].pop(),
+        |dealing| _ = dealing.hidden_keys.pop(),
+        |dealing| dealing.opened_seeds.truncate(3),
     ];
-    for edit in edits {
+    for (index, edit) in edits.into_iter().enumerate() {
         let mut dealing = dealing.clone();
         edit(&mut dealing);
-        assert!(fixture.reshare.verify_dealing(&dealing, &old, *dealer).is_err());
+        assert!(verifier.verify_proof(0, &dealing).is_err(), "edit {index}");
+    }
+    fixture.member_keys.swap(0, 1);
+    assert!(fixture.create_verifier().verify_proof(0, &dealing).is_err());
+    fixture.member_keys.swap(0, 1);
+    fixture.reshare.id = Digest([2; 32]);
+    assert!(fixture.create_verifier().verify_proof(0, &dealing).is_err());
+}
+
+/// The second pair of errors would cancel in an unweighted sum.
+#[test]
+fn a_dealer_cannot_prove_wrong_evaluations() {
+    let mut fixture = Fixture::new(4, true);
+    let (coefficients, verifier) = (fixture.old_coefficients.clone(), fixture.create_verifier());
+    let commitments =
+        Vec::from_iter(coefficients.iter().map(|it| G1Bytes(commit_scalar(it).to_compressed())));
+    let [zero, one] = [Scalar::ZERO, Scalar::ONE];
+    for errors in [[zero; 4], [zero, zero, zero, one], [one, -one, zero, zero]] {
+        let evaluations = (0..)
+            .zip(errors)
+            .map(|(it, error)| evaluate_polynomial(&coefficients, to_point(it)) + error);
+        let (evaluations, Fixture { reshare, member_keys, rng, .. }) =
+            (Vec::from_iter(evaluations), &mut fixture);
+        let dealing =
+            reshare.encrypt_evaluations(0, commitments.clone(), &evaluations, member_keys, rng);
+        assert_eq!(verifier.verify_proof(0, &dealing.unwrap()).is_ok(), errors == [zero; 4]);
+    }
+}
+
+/// A dealer that guesses the challenge of a few rounds can make those wrong.
+#[test]
+fn one_right_round_suffices_and_no_opened_seed_decrypts_it() {
+    let mut fixture = Fixture::new(4, true);
+    let mut dealing = fixture.create_dealing(0);
+    let to_key = |seed| {
+        multiply_secret(&G2Affine::generator(), &hash_to_scalar("qcf-v3-reshare-part", seed))
+            .to_compressed()
+    };
+    assert!(
+        dealing
+            .opened_seeds
+            .iter()
+            .all(|it| !dealing.hidden_keys.contains(&PublicKeyBytes(to_key(it))))
+    );
+    let open_share = |dealing: &Dealing| {
+        fixture.reshare.open_share(0, &fixture.signing_keys[0], &[(0, dealing)])
+    };
+    let expected = open_share(&dealing).unwrap();
+    dealing.ciphertexts[0][..47].fill([0; 32]);
+    assert_eq!(open_share(&dealing), Ok(expected));
+}
+
+#[test]
+fn a_table_gives_the_same_products() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let point = multiply_secret(&G2Affine::generator(), &Scalar::random(&mut rng));
+    let table = Multiples::new(point);
+    for scalar in [Scalar::ZERO, Scalar::ONE, -Scalar::ONE, Scalar::random(&mut rng)] {
+        assert_eq!(table.multiply(&scalar), multiply_secret(&point, &scalar));
     }
 }
 
 #[test]
-fn a_revealed_key_opens_one_row_and_an_invalid_row_does_not_open() {
-    let mut fixture = Fixture::new(4, 4);
-    let private_key = fixture.secrets[1].derive_private_key(fixture.dealings[0].0);
-    assert!(fixture.reshare.open_row(&fixture.dealings[0].1, 1, &private_key).is_some());
-    assert!(fixture.reshare.open_row(&fixture.dealings[1].1, 1, &private_key).is_none());
-    fixture.dealings[0].1.ciphertexts.last_mut().unwrap()[31] ^= 1;
-    assert!(fixture.open_row(0, 2).is_some() && fixture.open_row(0, 3).is_none());
+#[ignore = "it prints the costs for docs/reshare.md"]
+fn print_costs_for_40_members() {
+    let mut fixture = Fixture::new(40, true);
+    let start = Instant::now();
+    let dealing = fixture.create_dealing(0);
+    let (dealt, verifier) = (start.elapsed(), fixture.create_verifier());
+    let prepared = start.elapsed();
+    verifier.verify_proof(0, &dealing).unwrap();
+    let (size, verification) = (fixture.reshare.get_dealing_size(), start.elapsed() - prepared);
+    println!(
+        "{size} bytes; deal {dealt:?}; tables {:?}; verify {verification:?}",
+        prepared - dealt
+    );
 }

@@ -67,8 +67,6 @@ pub enum ChangeError {
     ResharePending { expiry_ms: u64 },
     #[error("the reshare is not at this step")]
     WrongReshareStep,
-    #[error("the complaint does not prove that dealer {dealer} sent an invalid row")]
-    FalseComplaint { dealer: ServerIndex },
     #[error("the roster of the handover is not the result of the pending reshare")]
     NotReshared,
 }
@@ -248,8 +246,8 @@ impl Change {
         network.validate_next_roster(roster)
     }
 
-    /// Verifies what a change file holds: everything but the statements and the keys of a new roster.
-    /// The change may still need its reshare.
+    /// Verifies what a change file holds: everything but the statements, and the keys of a roster that
+    /// nobody has endorsed. The change may still need its reshare.
     pub fn verify_authorization(&self, network: &Network) -> Result<(), VerifyError> {
         let (size, count) = (encode(self).len(), self.readiness.len());
         require(size <= MAX_CHANGE_SIZE, ChangeError::TooLarge { size })?;
@@ -312,6 +310,6 @@ impl Handover {
         for (descriptor, endorsement) in descriptors.iter().zip(&self.endorsements) {
             descriptor.identity_key.verify(ENDORSEMENT_LABEL, &message, endorsement)?;
         }
-        Ok(())
+        if self.is_endorsed() { network.validate_next_roster(&self.roster) } else { Ok(()) }
     }
 }

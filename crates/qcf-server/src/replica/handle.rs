@@ -86,7 +86,7 @@ impl Tip {
     }
 
     pub fn create_reshare_report(&self) -> Option<ReshareReport> {
-        self.ledger.get_reshares().create_report()
+        self.ledger.get_reshares().create_report(&self.network.get_config().roster)
     }
 
     /// Returns what a state transfer starts from.

@@ -1,15 +1,17 @@
-//! Reshares of the master key through the ledger, beside dead and lying dealers and helpers.
+//! Reshares of the master key through the ledger, beside dead and lying dealers and members.
+
+use std::ops::Range;
 
 use qcf_crypto::threshold::{MasterShare, PublicPolynomial, ShareVerifier};
 use qcf_protocol::change::reshare::{ReshareStage, ReshareStep};
 use qcf_server::MixingFault;
 use qcf_store::fault_injection::PowerLoss;
 use qcf_testing::{
-    byzantine::WithheldSteps,
+    byzantine::{StepFilter, WithheldSteps},
     cluster::{Cluster, Setup},
 };
 
-/// Allows for one attempt that times out, and for the reshare of a mixing key.
+/// Allows for an attempt without proofs that times out, and for the reshare of a mixing key.
 const CHANGE_TIMEOUT_MS: u64 = 60_000;
 
 #[test]
@@ -38,21 +40,17 @@ fn f_servers_that_die_at_any_stage_stop_nothing_and_get_their_shares_when_they_r
     let stages: [fn(Option<ReshareStage>) -> bool; 4] = [
         |_| true,
         |stage| matches!(stage, Some(ReshareStage::Dealing(_))),
-        |stage| matches!(stage, Some(ReshareStage::Delivering(_))),
+        |stage| matches!(stage, Some(ReshareStage::Confirming(_))),
         |stage| matches!(stage, Some(ReshareStage::Finished(_))),
     ];
     for is_reached in stages {
-        Setup::for_mixing(7).run(async |cluster| {
+        Setup::for_mixing(4).run(async |cluster| {
             cluster.get_send_terms().await;
-            start_reshare(cluster, vec![0, 1, 2, 3, 4, 5, 7]).await;
+            start_reshare(cluster, vec![0, 1, 4, 3]).await;
             cluster.wait_until("the stage", 20_000, |it| is_reached(find_stage(it))).await;
-            for server in [0, 1] {
-                cluster.crash_server(server).await;
-            }
+            cluster.crash_server(0).await;
             wait_for_handover(cluster).await;
-            for server in [0, 1] {
-                cluster.start_server(server).await;
-            }
+            cluster.start_server(0).await;
             check_shares(cluster).await;
         });
     }
@@ -60,72 +58,64 @@ fn f_servers_that_die_at_any_stage_stop_nothing_and_get_their_shares_when_they_r
 
 #[test]
 fn f_liars_do_not_stop_a_reshare_at_any_step() {
-    let attacks: [fn(&mut Cluster, usize); 5] = [
+    let attacks: [fn(&mut Cluster, usize); 4] = [
         |it, server| it.add_attack(server, WithheldSteps(|_| true)),
         |it, server| it.add_attack(server, WithheldSteps(is_dealing)),
-        |it, server| it.add_attack(server, WithheldSteps(is_delivery)),
+        |it, server| it.add_attack(server, WithheldSteps(is_confirmation)),
         |it, server| it.add_attack(server, MixingFault::InvalidDealing),
-        |it, server| it.add_attack(server, MixingFault::InvalidDelivery),
     ];
     for (index, add_attack) in attacks.into_iter().enumerate() {
         println!("attack {index}");
-        Setup::for_mixing(7).run(async |cluster| {
+        Setup::for_mixing(4).run(async |cluster| {
             cluster.get_send_terms().await;
-            // One liar is removed, and one stays.
-            (0..2).for_each(|server| add_attack(cluster, server));
-            start_reshare(cluster, vec![7, 1, 2, 3, 4, 5, 6]).await;
+            add_attack(cluster, 0);
+            start_reshare(cluster, vec![0, 4, 2, 3]).await;
             wait_for_handover(cluster).await;
             check_shares(cluster).await;
         });
     }
 }
 
-/// Honest dealings are held back until a block has taken a faulty one.
+/// Two liars deal invalid evaluations to the absent server 6 alone, so only the proofs reveal them. Servers
+/// 5 and 6 still deal, and the other honest dealings wait until a block has taken a faulty one.
 #[test]
-fn a_complaint_removes_an_invalid_dealing_and_another_replaces_it() {
-    Setup::for_mixing(4).run(async |cluster| {
+fn dealings_that_cheat_an_absent_member_are_rejected_and_replaced() {
+    Setup::for_mixing(7).run(async |cluster| {
         cluster.get_send_terms().await;
-        cluster.add_attack(0, MixingFault::InvalidDealing);
-        let set_withheld = |cluster: &Cluster, is_withheld| {
-            for server in &cluster.servers[1..] {
-                *server.hooks.withheld_steps.lock() = is_withheld;
-            }
+        (0..2).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDealing));
+        let withhold_steps = |cluster: &Cluster, servers: Range<usize>, filter: StepFilter| {
+            servers.for_each(|it| *cluster.servers[it].hooks.withheld_steps.lock() = Some(filter));
         };
-        set_withheld(cluster, Some(is_dealing));
-        start_reshare(cluster, vec![0, 1, 2, 3]).await;
-        let has_dealt =
-            |it: &Cluster| matches!(find_stage(it), Some(ReshareStage::Dealing(done)) if done.contains(0));
-        cluster.wait_until("the faulty dealing", 20_000, has_dealt).await;
-        set_withheld(cluster, None);
+        withhold_steps(cluster, 2..5, is_dealing);
+        withhold_steps(cluster, 5..7, |step| !is_dealing(step) && !is_rejection(step));
+        start_reshare(cluster, (0..7).collect()).await;
+        let has_dealt = |it: &Cluster| {
+            matches!(find_stage(it), Some(ReshareStage::Dealing(done)) if done.contains(0) || done.contains(1))
+        };
+        cluster.wait_until("a faulty dealing", 20_000, has_dealt).await;
+        withhold_steps(cluster, 2..5, |_| false);
         wait_for_handover(cluster).await;
         check_shares(cluster).await;
-        let tip = cluster.get_replica(1).unwrap().get_tip().unwrap();
-        let dealers = &tip.get_ledger().get_reshares().applied.as_ref().unwrap().dealers;
-        assert!(dealers.iter().map(|(share_index, _)| *share_index).eq(1..4));
+        let tip = cluster.get_replica(2).unwrap().get_tip().unwrap();
+        let dealings = &tip.get_ledger().get_reshares().applied.as_ref().unwrap().dealings;
+        assert!(dealings.iter().map(|(share_index, _)| *share_index).eq(2..7));
     });
 }
 
-/// Of the 5 helpers, 2 lie, so exactly the threshold of 3 is honest. The liars stop before the absent
-/// servers return, which leaves no quorum without those.
+/// One of the three servers that took part stops before the absent one returns, as a liar would.
 #[test]
-fn absent_servers_get_their_shares_without_the_liars_even_after_two_reshares() {
-    Setup::for_mixing(7).run(async |cluster| {
+fn an_absent_server_gets_its_share_without_a_quorum_even_after_two_reshares() {
+    Setup::for_mixing(4).run(async |cluster| {
         cluster.get_send_terms().await;
-        (0..2).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDelivery));
-        for server in [5, 6] {
-            cluster.crash_server(server).await;
-        }
+        cluster.crash_server(1).await;
         for _ in 0..2 {
-            start_reshare(cluster, (0..7).collect()).await;
+            start_reshare(cluster, (0..4).collect()).await;
             wait_for_handover(cluster).await;
         }
         cluster.run_for(3000).await;
-        for server in [0, 1] {
-            cluster.crash_server(server).await;
-        }
-        for server in [5, 6] {
-            cluster.start_server(server).await;
-        }
+        cluster.add_attack(0, WithheldSteps(|_| true));
+        cluster.crash_server(0).await;
+        cluster.start_server(1).await;
         check_shares(cluster).await;
     });
 }
@@ -135,7 +125,7 @@ fn a_reshare_survives_a_power_loss_everywhere_at_every_stage() {
     let stages: [fn(Option<ReshareStage>) -> bool; 4] = [
         |stage| matches!(stage, Some(ReshareStage::Announcing(done)) if done.get_count() > 0),
         |stage| matches!(stage, Some(ReshareStage::Dealing(_))),
-        |stage| matches!(stage, Some(ReshareStage::Delivering(_))),
+        |stage| matches!(stage, Some(ReshareStage::Confirming(_))),
         |stage| matches!(stage, Some(ReshareStage::Finished(_))),
     ];
     for is_reached in stages {
@@ -198,7 +188,7 @@ fn thirteen_of_forty_are_replaced_beside_thirteen_liars() {
     Setup { spare_count: 13, ..Setup::for_mixing(40) }.run(async |cluster| {
         cluster.get_send_terms().await;
         (0..7).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDealing));
-        (27..33).for_each(|server| cluster.add_attack(server, MixingFault::InvalidDelivery));
+        (27..33).for_each(|server| cluster.add_attack(server, WithheldSteps(|_| true)));
         start_reshare(cluster, (40..53).chain(13..40).collect()).await;
         println!("the change took {} ms", wait_for_handover(cluster).await);
         check_shares(cluster).await;
@@ -249,6 +239,10 @@ fn is_dealing(step: &ReshareStep) -> bool {
     matches!(step, ReshareStep::Dealing(_))
 }
 
-fn is_delivery(step: &ReshareStep) -> bool {
-    matches!(step, ReshareStep::Delivery { .. })
+fn is_rejection(step: &ReshareStep) -> bool {
+    matches!(step, ReshareStep::Rejection { .. })
+}
+
+fn is_confirmation(step: &ReshareStep) -> bool {
+    matches!(step, ReshareStep::Confirmation { .. })
 }

@@ -4,10 +4,10 @@ use anyhow::Result;
 use qcf_ceremony::ShortDigest;
 use qcf_client::core::Core;
 use qcf_protocol::{
-    Change, Config, Descriptor, Digest, Handover, Roster, Signers,
+    Change, Config, Descriptor, Handover, Roster, Signers,
     change::{
         readiness::{ReadinessMap, ReadinessSubject},
-        reshare::{ReshareReport, ReshareStage, count_required_helpers, create_reshare},
+        reshare::{ReshareReport, ReshareStage, count_required_members},
     },
 };
 use tokio::time::sleep;
@@ -70,8 +70,7 @@ fn describe_report(report: Option<&ReshareReport>, change: &Change, current: &Ro
         );
     }
     let next = Vec::from_iter(proposal.descriptors.iter().flatten());
-    let helper_count =
-        count_required_helpers(&create_reshare(Digest([0; 32]), current, next.len()));
+    let member_count = count_required_members(next.len(), report.has_proofs);
     let describe_step = |name: &str, done: &Signers, required: usize, servers: &[&Descriptor]| {
         let missing = (0..).zip(servers).filter(|(index, _)| !done.contains(*index));
         let missing = Vec::from_iter(missing.map(|(index, it)| format!("{} ({index})", it.name)));
@@ -91,7 +90,7 @@ fn describe_report(report: Option<&ReshareReport>, change: &Change, current: &Ro
             };
             match Vec::from_iter(awaited.map(describe_member)) {
                 lines if lines.is_empty() => {
-                    describe_step("announcements", done, helper_count, &next)
+                    describe_step("announcements", done, member_count, &next)
                 }
                 lines => lines.join("; "),
             }
@@ -100,18 +99,15 @@ fn describe_report(report: Option<&ReshareReport>, change: &Change, current: &Ro
             let dealers = Vec::from_iter(current.members.iter().map(|member| &member.descriptor));
             describe_step("dealings", done, current.get_quorum(), &dealers)
         }
-        ReshareStage::Delivering(done) => describe_step("deliveries", done, helper_count, &next),
+        ReshareStage::Confirming(done) => describe_step("confirmations", done, member_count, &next),
         ReshareStage::Finished(_) => "the members are storing their shares".into(),
     };
-    match report.failure_count {
-        0 => format!("Resharing the master key: {state}"),
-        count => format!("Resharing the master key, attempt {}: {state}", u64::from(count) + 1),
-    }
+    format!("Resharing the master key: {state}")
 }
 
 #[cfg(test)]
 mod tests {
-    use qcf_protocol::{Proposal, testing::TestNetwork};
+    use qcf_protocol::{Digest, Proposal, testing::TestNetwork};
 
     use super::*;
 

@@ -225,7 +225,7 @@ fn server_is_replaced_while_f_others_are_absent_and_those_get_their_shares_when_
     }
     source.send(ADDRESS, "during");
 
-    // Two of the five helpers stop first, so nothing is signed without both returning servers.
+    // Two servers that took part stop first, so nothing is signed without both returning servers.
     cluster.kill_servers(&[2, 3]);
     (0..2).map(list_paths).for_each(|[usual, absent]| fs::rename(absent, usual).unwrap());
     (0..2).for_each(|index| _ = cluster.start_server(index).unwrap());

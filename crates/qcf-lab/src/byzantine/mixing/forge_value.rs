@@ -9,11 +9,9 @@ pub struct ForgeValue(pub MixingFault);
 
 impl Behavior for ForgeValue {
     fn has_mixing_fault(&self, server: &Server, fault: MixingFault) -> bool {
-        let is_forged = fault == self.0
-            || (self.0, fault) == (MixingFault::InvalidDealing, MixingFault::InvalidDelivery);
-        if is_forged {
+        if fault == self.0 {
             server.record_lie();
         }
-        is_forged
+        fault == self.0
     }
 }

@@ -1,4 +1,7 @@
-//! One attempt at a reshare: announcements, then dealings with their complaints, and then deliveries.
+//! A running reshare: announcements, then dealings, and then the members' verdicts on those.
+//!
+//! If every member announces, the first attempt has dealings without proofs, and needs every member's
+//! confirmation. An attempt with proofs needs only a quorum, and has no timeout.
 
 use std::collections::BTreeMap;
 
@@ -6,105 +9,95 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
     hash::hash_labeled,
     ibe::G1Bytes,
-    reshare::{Dealing, Delivery, Reshare},
+    multisig::PublicKeyBytes,
+    reshare::{Dealing, Reshare},
 };
 use qcf_protocol::{
     ChangeError, Descriptor, Digest, Member, Roster, ServerIndex, Signers, VerifyError,
     change::reshare::{
-        Announcement, ReshareStage, ReshareStep, SignedReshareStep, compute_attempt_id,
-        count_required_helpers, create_reshare,
+        Announcement, ReshareStage, ReshareStep, SignedReshareStep, count_required_members,
+        create_reshare, permits_proofs,
     },
     error::require,
+    roster::{get_fault_limit, get_quorum},
 };
 
 use super::{ReshareContext, ReshareRequest, ReshareResult};
 use crate::ledger::mixing::Hashed;
 
-/// An attempt without progress for this many grace periods has failed. That happens if helpers restart
-/// during it, or if faulty servers become helpers while honest ones are late, and then do nothing.
-const TIMEOUT_GRACE_COUNT: u64 = 3;
-/// The grace period doubles with each failure, this often at most.
+/// The timeout of an attempt without proofs doubles with each failure, this often at most.
 const MAX_DOUBLING_COUNT: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
     pub request: Hashed<ReshareRequest>,
-    pub failure_count: u32,
+    /// 0 during the announcements, and one more for each set of dealings.
+    number: u32,
     pub reshare: Reshare,
     /// The members that the current roster lacks. They have no signing key to keep, so all must announce.
-    pub new_members: Signers,
-    /// When the last new member announced, dealing began, or the dealings last changed.
+    new_members: Signers,
+    /// When the last new member announced, dealing began, or the last dealing arrived.
     progress_ms: Option<u64>,
-    /// Fixed once `is_dealing`.
-    pub announcements: BTreeMap<ServerIndex, Hashed<Announcement>>,
-    is_dealing: bool,
+    announcements: BTreeMap<ServerIndex, Hashed<Announcement>>,
     pub dealings: BTreeMap<ServerIndex, Hashed<Dealing>>,
-    /// The dealers against which a complaint was valid.
-    excluded_dealers: Signers,
-    /// Each with the polynomial that its helper has computed from `dealings`.
-    deliveries: BTreeMap<ServerIndex, Hashed<(Vec<G1Bytes>, Delivery)>>,
+    /// The members that have rejected each dealer's dealing. A dealer with an entry cannot deal again.
+    rejections: BTreeMap<ServerIndex, Signers>,
+    /// The digest of the polynomial that each member has computed from `dealings`.
+    confirmations: BTreeMap<ServerIndex, Digest>,
 }
 
 impl Attempt {
-    pub(super) fn new(
-        request: Hashed<ReshareRequest>,
-        current: &Roster,
-        failure_count: u32,
-    ) -> Self {
-        let id = compute_attempt_id(request.terms.proposal_digest, failure_count);
+    pub(super) fn new(request: Hashed<ReshareRequest>, current: &Roster) -> Self {
         let members = (0..).zip(&request.descriptors);
         let new_members = members.filter(|(_, it)| current.find_index(&it.identity_key).is_none());
+        let member_count = request.descriptors.len();
+        let has_proofs = permits_proofs(current, member_count);
         Self {
-            reshare: create_reshare(id, current, request.descriptors.len()),
+            reshare: create_reshare(request.compute_attempt_id(0), member_count, has_proofs),
             new_members: new_members.map(|(index, _)| index).collect(),
             request,
-            failure_count,
+            number: 0,
             progress_ms: None,
             announcements: BTreeMap::new(),
-            is_dealing: false,
             dealings: BTreeMap::new(),
-            excluded_dealers: Signers::default(),
-            deliveries: BTreeMap::new(),
+            rejections: BTreeMap::new(),
+            confirmations: BTreeMap::new(),
         }
     }
 
-    pub fn has_all_new_members(&self) -> bool {
-        self.new_members.iter().all(|member| self.announcements.contains_key(&member))
-    }
-
     pub fn takes_announcement(&self, member: ServerIndex) -> bool {
-        !self.is_dealing && !self.announcements.contains_key(&member)
+        self.number == 0 && !self.announcements.contains_key(&member)
     }
 
-    pub fn takes_dealing(&self, dealer: ServerIndex) -> bool {
-        self.is_dealing
-            && !self.has_all_dealings()
+    pub fn takes_dealing(&self, current: &Roster, dealer: ServerIndex) -> bool {
+        self.number > 0
+            && self.dealings.len() < current.get_quorum()
             && !self.dealings.contains_key(&dealer)
-            && !self.excluded_dealers.contains(dealer)
+            && !self.rejections.contains_key(&dealer)
     }
 
-    pub fn takes_delivery(&self, helper: ServerIndex) -> bool {
-        self.has_all_dealings()
-            && self.announcements.contains_key(&helper)
-            && !self.deliveries.contains_key(&helper)
+    pub fn takes_confirmation(&self, current: &Roster, member: ServerIndex) -> bool {
+        self.dealings.len() == current.get_quorum() && !self.confirmations.contains_key(&member)
     }
 
-    /// Returns what a delivery refers to.
+    /// Returns what a confirmation refers to.
     pub fn hash_dealings(&self) -> Digest {
         hash_entries(&self.dealings)
     }
 
-    /// Returns the old share index and the commitments of each dealer.
-    pub fn list_dealers(&self, current: &Roster) -> Vec<(u16, Vec<G1Bytes>)> {
-        let dealings = self.dealings.iter().map(|(&dealer, dealing)| {
-            (current.members[usize::from(dealer)].share_index, dealing.commitments.clone())
-        });
-        dealings.collect()
+    /// Returns each dealing with its dealer's old share index.
+    pub fn list_dealings(&self, current: &Roster) -> Vec<(u16, &Dealing)> {
+        let get_share_index = |dealer| current.members[usize::from(dealer)].share_index;
+        self.dealings.iter().map(|(&dealer, it)| (get_share_index(dealer), &**it)).collect()
     }
 
-    /// Returns the members of the next roster, once dealing has begun. One that has not announced a
-    /// signing key keeps that of `current`.
-    pub fn list_members(&self, current: &Roster) -> Vec<Member> {
+    /// Returns the signing keys of the next roster, once dealing has begun.
+    pub fn list_member_keys(&self, current: &Roster) -> Vec<PublicKeyBytes> {
+        self.create_roster(current, Vec::new()).members.iter().map(|it| it.signing_key).collect()
+    }
+
+    /// Dealing must have begun. A member that has not announced a signing key keeps that of `current`.
+    pub fn create_roster(&self, current: &Roster, polynomial: Vec<G1Bytes>) -> Roster {
         let create_member = |(share_index, descriptor): (u16, &Descriptor)| {
             let (signing_key, proof_of_possession) = match self.announcements.get(&share_index) {
                 Some(it) => (it.signing_key, it.proof_of_possession),
@@ -116,16 +109,17 @@ impl Attempt {
             };
             Member { descriptor: descriptor.clone(), signing_key, proof_of_possession, share_index }
         };
-        (0..).zip(&self.request.descriptors).map(create_member).collect()
+        let members = (0..).zip(&self.request.descriptors).map(create_member).collect();
+        Roster { version: current.version + 1, polynomial, members }
     }
 
-    pub(super) fn get_stage(&self) -> ReshareStage {
-        if !self.is_dealing {
+    pub(super) fn get_stage(&self, current: &Roster) -> ReshareStage {
+        if self.number == 0 {
             ReshareStage::Announcing(self.announcements.keys().copied().collect())
-        } else if !self.has_all_dealings() {
+        } else if self.dealings.len() < current.get_quorum() {
             ReshareStage::Dealing(self.dealings.keys().copied().collect())
         } else {
-            ReshareStage::Delivering(self.deliveries.keys().copied().collect())
+            ReshareStage::Confirming(self.confirmations.keys().copied().collect())
         }
     }
 
@@ -135,69 +129,69 @@ impl Attempt {
         current: &Roster,
         signed: &SignedReshareStep,
     ) -> Result<ReshareContext, VerifyError> {
-        let (server, wrong_step) = (signed.server, ChangeError::WrongReshareStep);
+        let (server, index) = (signed.server, usize::from(signed.server));
         let descriptor = match signed.step {
-            ReshareStep::Dealing(_) => {
-                current.members.get(usize::from(server)).map(|it| &it.descriptor)
-            }
-            _ => self.request.descriptors.get(usize::from(server)),
+            ReshareStep::Dealing(_) => current.members.get(index).map(|it| &it.descriptor),
+            _ => self.request.descriptors.get(index),
         };
         let identity_key = descriptor.ok_or(ChangeError::WrongReshareStep)?.identity_key;
-        let mut accused = None;
         let is_next = match &signed.step {
-            ReshareStep::Announcement(Announcement { signing_key, helper_keys, .. }) => {
+            ReshareStep::Announcement(Announcement { signing_key, .. }) => {
                 let announced_keys = self.announcements.values().map(|it| it.signing_key);
                 let mut keys =
                     current.members.iter().map(|it| it.signing_key).chain(announced_keys);
-                self.takes_announcement(server)
-                    && helper_keys.len() == current.members.len()
-                    && keys.all(|key| key != *signing_key)
+                self.takes_announcement(server) && keys.all(|key| key != *signing_key)
             }
-            ReshareStep::Dealing(_) => self.takes_dealing(server),
-            ReshareStep::Complaint(complaint) => {
-                let dealing = (self.dealings.get(&complaint.dealer))
-                    .filter(|dealing| dealing.get_digest() == complaint.dealing_digest);
-                accused = dealing.zip(self.announcements.get(&server)).map(|(dealing, it)| {
-                    (dealing.clone(), it.helper_keys[usize::from(complaint.dealer)])
-                });
-                accused.is_some()
+            ReshareStep::Dealing(_) => self.takes_dealing(current, server),
+            ReshareStep::Rejection { dealer, dealing_digest } => {
+                self.reshare.has_proofs
+                    && self.dealings.get(dealer).map(Hashed::get_digest) == Some(*dealing_digest)
+                    && self.rejections.get(dealer).is_none_or(|members| !members.contains(server))
             }
-            ReshareStep::Delivery { dealings_digest, polynomial, delivery } => {
-                self.takes_delivery(server)
+            ReshareStep::Confirmation { dealings_digest, polynomial } => {
+                self.takes_confirmation(current, server)
                     && *dealings_digest == self.hash_dealings()
                     && polynomial.len() == usize::from(self.reshare.threshold)
-                    && delivery.ciphertexts.len() == usize::from(self.reshare.member_count)
             }
         };
-        require(is_next, wrong_step)?;
-        Ok(ReshareContext { reshare: self.reshare, identity_key, accused })
+        require(is_next, ChangeError::WrongReshareStep)?;
+        Ok(ReshareContext { reshare: self.reshare, identity_key })
     }
 
-    /// Returns the result once enough helpers have delivered the same polynomial.
+    /// Returns the result once enough members have confirmed the same polynomial.
     pub(super) fn apply_step(
         &mut self,
         current: &Roster,
         time_ms: u64,
         signed: &SignedReshareStep,
     ) -> Option<ReshareResult> {
+        let (server, member_count) = (signed.server, self.request.descriptors.len());
         match &signed.step {
-            ReshareStep::Announcement(announcement) => {
-                self.announcements.insert(signed.server, Hashed::new(announcement.clone()));
+            ReshareStep::Announcement(it) => {
+                _ = self.announcements.insert(server, Hashed::new(*it))
             }
             ReshareStep::Dealing(dealing) => {
-                self.dealings.insert(signed.server, Hashed::new(dealing.clone()));
+                self.dealings.insert(server, Hashed::new(dealing.clone()));
                 self.progress_ms = Some(time_ms);
             }
-            ReshareStep::Complaint(complaint) => {
-                self.dealings.remove(&complaint.dealer);
-                self.excluded_dealers.insert(complaint.dealer);
-                self.deliveries.clear();
-                self.progress_ms = Some(time_ms);
+            ReshareStep::Rejection { dealer, .. } => {
+                let members = self.rejections.entry(*dealer).or_default();
+                members.insert(server);
+                if members.get_count() > get_fault_limit(member_count) {
+                    self.dealings.remove(dealer);
+                    self.confirmations.clear();
+                }
             }
-            ReshareStep::Delivery { polynomial, delivery, .. } => {
-                let entry = Hashed::new((polynomial.clone(), delivery.clone()));
-                self.deliveries.insert(signed.server, entry);
-                return self.find_result(current, polynomial);
+            ReshareStep::Confirmation { polynomial, .. } => {
+                let digest = hash_labeled("qcf-v3-reshare-polynomial", polynomial);
+                self.confirmations.insert(server, digest);
+                let agreeing = self.confirmations.iter().filter(|(_, it)| **it == digest);
+                let holders: Signers = agreeing.map(|(member, _)| *member).collect();
+                if holders.get_count()
+                    >= count_required_members(member_count, self.reshare.has_proofs)
+                {
+                    return Some(self.create_result(current, polynomial.clone(), holders));
+                }
             }
         }
         None
@@ -205,60 +199,63 @@ impl Attempt {
 
     /// Copying the logs may take a new member hours, so no timeout runs before it has announced.
     pub(super) fn advance_time(&mut self, current: &Roster, time_ms: u64, grace_ms: u64) {
-        if !self.has_all_new_members() {
+        if !self.new_members.iter().all(|member| self.announcements.contains_key(&member)) {
             return;
         }
-        let grace_ms = grace_ms << self.failure_count.min(MAX_DOUBLING_COUNT);
         let elapsed_ms = time_ms - *self.progress_ms.get_or_insert(time_ms);
-        let count = self.announcements.len();
-        let has_helpers = count == usize::from(self.reshare.member_count)
-            || (elapsed_ms >= grace_ms && count >= count_required_helpers(&self.reshare));
-        if !self.is_dealing && has_helpers {
-            (self.is_dealing, self.progress_ms) = (true, Some(time_ms));
-        } else if self.is_dealing && elapsed_ms >= TIMEOUT_GRACE_COUNT * grace_ms {
-            let next = Self::new(self.request.clone(), current, self.failure_count + 1);
-            *self = Self { excluded_dealers: self.excluded_dealers, ..next };
-        }
+        let (count, member_count) = (self.announcements.len(), self.request.descriptors.len());
+        let can_prove = permits_proofs(current, member_count);
+        let has_proofs = match self.number {
+            0 if count == member_count => false,
+            0 if can_prove && count >= get_quorum(member_count) && elapsed_ms >= grace_ms => true,
+            0 => return,
+            _ if self.reshare.has_proofs => return,
+            number if elapsed_ms >= grace_ms << (number - 1).min(MAX_DOUBLING_COUNT) => can_prove,
+            _ => return,
+        };
+        self.number += 1;
+        self.reshare =
+            create_reshare(self.request.compute_attempt_id(self.number), member_count, has_proofs);
+        self.progress_ms = Some(time_ms);
+        self.dealings.clear();
+        self.confirmations.clear();
     }
 
     pub(super) fn compute_digest(&self) -> Digest {
         let Self {
             request,
-            failure_count,
+            number,
             reshare,
             new_members,
             progress_ms,
             announcements,
-            is_dealing,
             dealings,
-            excluded_dealers,
-            deliveries,
+            rejections,
+            confirmations,
         } = self;
-        let fields =
-            (failure_count, reshare, new_members, progress_ms, is_dealing, excluded_dealers);
-        let steps = (hash_entries(announcements), hash_entries(dealings), hash_entries(deliveries));
-        hash_labeled("qcf-v3-reshare-state", &(request.get_digest(), fields, steps))
+        let fields = (number, reshare, new_members, progress_ms, rejections, confirmations);
+        let digests = (request.get_digest(), hash_entries(announcements), hash_entries(dealings));
+        hash_labeled("qcf-v3-reshare-state", &(fields, digests))
     }
 
-    fn has_all_dealings(&self) -> bool {
-        self.dealings.len() == usize::from(self.reshare.dealer_count)
-    }
-
-    fn find_result(&self, current: &Roster, polynomial: &[G1Bytes]) -> Option<ReshareResult> {
-        let deliveries = self.deliveries.iter().filter(|(_, entry)| entry.0 == polynomial);
-        (deliveries.clone().count() >= count_required_helpers(&self.reshare)).then(|| {
-            ReshareResult {
-                terms: self.request.terms,
-                roster: Roster {
-                    version: current.version + 1,
-                    polynomial: polynomial.to_vec(),
-                    members: self.list_members(current),
-                },
-                reshare: self.reshare,
-                dealers: self.list_dealers(current),
-                deliveries: deliveries.map(|(helper, entry)| (*helper, entry.1.clone())).collect(),
-            }
-        })
+    fn create_result(
+        &self,
+        current: &Roster,
+        polynomial: Vec<G1Bytes>,
+        holders: Signers,
+    ) -> ReshareResult {
+        let has_all = holders.get_count() == self.request.descriptors.len();
+        let dealings = self.list_dealings(current).into_iter().filter(|_| !has_all);
+        ReshareResult {
+            terms: self.request.terms,
+            roster: self.create_roster(current, polynomial),
+            reshare: self.reshare,
+            dealings: dealings
+                .map(|(dealer, it)| {
+                    (dealer, it.extract_ciphertexts(|member| !holders.contains(member)))
+                })
+                .collect(),
+        }
     }
 }
 

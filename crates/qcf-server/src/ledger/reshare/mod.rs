@@ -10,11 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_ceremony::Terms;
 use qcf_crypto::{
     hash::hash_labeled,
-    ibe::G1Bytes,
-    reshare::{Delivery, Reshare},
+    reshare::{Dealing, Reshare},
 };
 use qcf_protocol::{
-    Change, ChangeError, Descriptor, Digest, Network, Roster, ServerIndex, VerifyError,
+    Change, ChangeError, Descriptor, Digest, Network, Roster, VerifyError,
     change::reshare::{ReshareReport, ReshareStage, SignedReshareStep},
     error::require,
 };
@@ -42,15 +41,14 @@ pub struct ReshareRequest {
     pub descriptors: Vec<Descriptor>,
 }
 
-/// The new roster, and everything from which a member opens its share with its signing key.
+/// The new roster, and everything from which a member that has not confirmed it opens its share with its signing key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReshareResult {
     pub terms: Terms,
     pub roster: Roster,
     pub reshare: Reshare,
-    /// The old share index and the commitments of each dealer.
-    pub dealers: Vec<(u16, Vec<G1Bytes>)>,
-    pub deliveries: Vec<(ServerIndex, Delivery)>,
+    /// Each with its dealer's old share index, and without the other members' ciphertexts.
+    pub dealings: Vec<(u16, Dealing)>,
 }
 
 impl Reshares {
@@ -65,14 +63,18 @@ impl Reshares {
         }
     }
 
-    pub fn create_report(&self) -> Option<ReshareReport> {
+    pub fn create_report(&self, current: &Roster) -> Option<ReshareReport> {
         let pending = self.pending.as_ref()?;
         let Terms { proposal_digest, expiry_ms, .. } = pending.get_terms();
-        let (failure_count, stage) = match pending {
-            PendingReshare::Running(attempt) => (attempt.failure_count, attempt.get_stage()),
-            PendingReshare::Finished(result) => (0, ReshareStage::Finished(result.roster.clone())),
+        let (has_proofs, stage) = match pending {
+            PendingReshare::Running(attempt) => {
+                (attempt.reshare.has_proofs, attempt.get_stage(current))
+            }
+            PendingReshare::Finished(result) => {
+                (result.reshare.has_proofs, ReshareStage::Finished(result.roster.clone()))
+            }
         };
-        Some(ReshareReport { proposal_digest, expiry_ms, failure_count, stage })
+        Some(ReshareReport { proposal_digest, expiry_ms, has_proofs, stage })
     }
 
     /// Of two approved proposals, the one that expires later wins. So nobody can displace a retry by
@@ -120,7 +122,7 @@ impl Reshares {
         };
         let descriptors = proposal.descriptors.clone().expect("the rules have found the servers");
         let request = Hashed::new(ReshareRequest { terms, descriptors });
-        let attempt = Attempt::new(request, &network.get_config().roster, 0);
+        let attempt = Attempt::new(request, &network.get_config().roster);
         self.pending = Some(PendingReshare::Running(Box::new(attempt)));
     }
 
@@ -163,6 +165,12 @@ impl Reshares {
         let is_same = change.handover.as_ref()?.roster == result.roster
             && change.proposal.compute_digest() == result.terms.proposal_digest;
         is_same.then_some(result)
+    }
+}
+
+impl ReshareRequest {
+    fn compute_attempt_id(&self, number: u32) -> Digest {
+        hash_labeled("qcf-v3-reshare-attempt", &(self.terms.proposal_digest, number))
     }
 }
 

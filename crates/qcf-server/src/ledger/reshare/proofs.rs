@@ -1,23 +1,16 @@
 //! The costly checks of a reshare's step, which run on worker threads.
 
-use qcf_crypto::{
-    ed25519,
-    reshare::{Dealing, HelperKey, Reshare},
-};
+use qcf_crypto::{ed25519, reshare::Reshare, threshold::PublicPolynomial};
 use qcf_protocol::{
     Network, VerifyError,
-    change::reshare::{ReshareStep, SignedReshareStep, verify_dealing},
+    change::reshare::{ReshareStep, SignedReshareStep},
 };
-
-use crate::ledger::mixing::Hashed;
 
 /// What one step is verified against.
 #[derive(Clone, Debug)]
 pub struct ReshareContext {
     pub(super) reshare: Reshare,
     pub(super) identity_key: ed25519::PublicKey,
-    /// For a complaint: the dealing, and the key to which it encrypts the helper's row.
-    pub(super) accused: Option<(Hashed<Dealing>, HelperKey)>,
 }
 
 impl ReshareContext {
@@ -26,16 +19,15 @@ impl ReshareContext {
         signed.verify_signature(&self.identity_key)?;
         match &signed.step {
             ReshareStep::Announcement(it) => it.verify(signed.attempt_id, signed.server),
+            // Its proof takes too long for a vote, so the members verify that afterwards.
             ReshareStep::Dealing(dealing) => {
-                verify_dealing(&self.reshare, &network.get_config().roster, signed.server, dealing)
+                let current = &network.get_config().roster;
+                let polynomial = PublicPolynomial::decode(&current.polynomial)?;
+                let dealer = current.members[usize::from(signed.server)].share_index;
+                Ok(self.reshare.check_dealing(dealer, dealing, &polynomial)?)
             }
-            ReshareStep::Complaint(complaint) => {
-                let (dealing, key) =
-                    self.accused.as_ref().expect("the rules have found the dealing");
-                complaint.verify(&self.reshare, dealing, signed.server, key)
-            }
-            // A member checks each of its subshares, and enough of the helpers are honest.
-            ReshareStep::Delivery { .. } => Ok(()),
+            // These count only once an honest member has posted the same.
+            ReshareStep::Rejection { .. } | ReshareStep::Confirmation { .. } => Ok(()),
         }
     }
 }

@@ -1,11 +1,9 @@
 //! The rules, with steps that no honest server would post.
 
-use qcf_crypto::{multisig::SigningKey, reshare::HelperSecret, threshold::MasterShare};
+use qcf_crypto::{multisig::SigningKey, threshold::MasterShare};
 use qcf_protocol::{
     Handover, Proposal,
-    change::reshare::{
-        Announcement, Complaint, ReshareStep, count_required_helpers, create_reshare,
-    },
+    change::reshare::{Announcement, ReshareStep, permits_proofs},
     testing::{START_MS, TestNetwork},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -17,19 +15,19 @@ struct Fixture {
     test: TestNetwork,
     reshares: Reshares,
     change: Change,
-    secrets: Vec<HelperSecret>,
+    time_ms: u64,
     rng: StdRng,
 }
 
 impl Fixture {
     fn new() -> Self {
-        let (test, mut rng) = (TestNetwork::new(4, 1, 1), StdRng::seed_from_u64(1));
+        let test = TestNetwork::new(4, 1, 1);
         let config = test.network.get_config();
         let proposal = Proposal {
             network_id: *test.network.get_id(),
             epoch: 1,
             attempt: Digest([0; 32]),
-            expiry_ms: Some(START_MS + 1_000_000),
+            expiry_ms: Some(START_MS + 10_000_000),
             parameters: config.parameters.clone(),
             descriptors: Some(
                 config.roster.members.iter().map(|it| it.descriptor.clone()).collect(),
@@ -38,20 +36,22 @@ impl Fixture {
         let (change, mut reshares) =
             (Change::create_approved(proposal, &test.servers), Reshares::default());
         reshares.add_request(&test.network, &change);
-        let secrets = (0..4).map(|_| HelperSecret::generate(&mut rng)).collect();
-        Self { test, reshares, change, secrets, rng }
+        Self { test, reshares, change, time_ms: START_MS, rng: StdRng::seed_from_u64(1) }
     }
 
-    /// Every server has announced, and servers 0 to 2 have dealt.
-    fn with_dealings() -> Self {
+    /// The first `member_count` servers have announced, and servers 0 to 2 have dealt.
+    fn with_dealings(member_count: u16) -> Self {
         let mut fixture = Self::new();
-        for server in 0..4 {
+        for server in 0..member_count {
             let announcement = fixture.create_announcement(server);
             fixture.post_step(server, ReshareStep::Announcement(announcement)).unwrap();
         }
-        fixture.reshares.advance_time(&fixture.test.network, START_MS);
+        fixture.advance_time(0);
+        if member_count < 4 {
+            fixture.advance_time(1);
+        }
         for server in 0..3 {
-            let dealing = fixture.create_dealing(server, server);
+            let dealing = fixture.create_dealing(server);
             fixture.post_step(server, dealing).unwrap();
         }
         fixture
@@ -61,16 +61,42 @@ impl Fixture {
         self.reshares.find_attempt().unwrap()
     }
 
-    fn create_announcement(&mut self, server: u16) -> Announcement {
-        let (key, id) = (SigningKey::generate(&mut self.rng), self.get_attempt().reshare.id);
-        Announcement::new(id, server, &key, &self.secrets[usize::from(server)], 4)
+    fn get_roster(&self) -> &Roster {
+        &self.test.network.get_config().roster
     }
 
-    fn create_dealing(&mut self, dealer: u16, share_owner: u16) -> ReshareStep {
-        let keys = Vec::from_iter(self.secrets.iter().map(|it| Some(it.derive_public_key(dealer))));
-        let share = MasterShare::from_bytes(&self.test.servers[usize::from(share_owner)].share);
-        let reshare = self.get_attempt().reshare;
-        ReshareStep::Dealing(reshare.create_dealing(&share.unwrap(), &keys, &mut self.rng))
+    fn advance_time(&mut self, grace_count: u64) {
+        self.time_ms += grace_count * compute_grace_ms(&self.test.network.get_config().parameters);
+        self.reshares.advance_time(&self.test.network, self.time_ms);
+    }
+
+    fn create_announcement(&mut self, server: u16) -> Announcement {
+        let key = SigningKey::generate(&mut self.rng);
+        Announcement::new(self.get_attempt().reshare.id, server, &key)
+    }
+
+    fn create_dealing(&mut self, dealer: u16) -> ReshareStep {
+        let share = MasterShare::from_bytes(&self.test.servers[usize::from(dealer)].share).unwrap();
+        let attempt = self.get_attempt();
+        let (reshare, keys) = (attempt.reshare, attempt.list_member_keys(self.get_roster()));
+        ReshareStep::Dealing(reshare.create_dealing(dealer, &share, &keys, &mut self.rng).unwrap())
+    }
+
+    /// Returns the change with the roster that the dealings yield.
+    fn create_handover(&self) -> Change {
+        let (attempt, current) = (self.get_attempt(), self.get_roster());
+        let polynomial = attempt.reshare.combine_commitments(&attempt.list_dealings(current));
+        let roster = attempt.create_roster(current, polynomial.unwrap());
+        Change {
+            handover: Some(Handover { roster, endorsements: Vec::new() }),
+            ..self.change.clone()
+        }
+    }
+
+    fn post_confirmation(&mut self, server: u16, roster: &Roster) {
+        let (dealings_digest, polynomial) =
+            (self.get_attempt().hash_dealings(), roster.polynomial.clone());
+        self.post_step(server, ReshareStep::Confirmation { dealings_digest, polynomial }).unwrap();
     }
 
     fn post_step(&mut self, server: u16, step: ReshareStep) -> Result<(), VerifyError> {
@@ -81,25 +107,16 @@ impl Fixture {
     fn post_signed(&mut self, signed: &SignedReshareStep) -> Result<(), VerifyError> {
         let network = &self.test.network;
         self.reshares.check_step(network, signed)?.verify(network, signed)?;
-        self.reshares.add_step(network, START_MS, signed);
+        self.reshares.add_step(network, self.time_ms, signed);
         Ok(())
     }
 }
 
 #[test]
-fn the_helper_threshold_exceeds_both_fault_limits_and_needs_only_a_quorum_unless_the_roster_shrinks()
- {
-    let current = TestNetwork::new(40, 1, 1).network.get_config().roster.clone();
-    for (member_count, expected) in [
-        (40, (14, 27)),
-        (39, (15, 27)),
-        (38, (14, 26)),
-        (41, (15, 28)),
-        (37, (14, 26)),
-        (27, (14, 22)),
-    ] {
-        let reshare = create_reshare(Digest([0; 32]), &current, member_count);
-        assert_eq!((reshare.helper_threshold, count_required_helpers(&reshare)), expected);
+fn dealings_have_proofs_between_rosters_of_up_to_50_servers() {
+    for (server_count, expected) in [(50, true), (51, false)] {
+        let test = TestNetwork::new(server_count, 1, 1);
+        assert_eq!(permits_proofs(&test.network.get_config().roster, server_count), expected);
     }
 }
 
@@ -133,62 +150,43 @@ fn a_step_needs_the_signature_of_its_server_for_this_attempt() {
 #[test]
 fn nobody_announces_the_signing_key_of_another_member() {
     let mut fixture = Fixture::new();
-    let announcement = fixture.create_announcement(0);
-    assert!(fixture.post_step(1, ReshareStep::Announcement(announcement.clone())).is_err());
-    let id = fixture.get_attempt().reshare.id;
-    let in_use =
-        Announcement::new(id, 1, &fixture.test.servers[2].signing_key, &fixture.secrets[1], 4);
+    let announcement = ReshareStep::Announcement(fixture.create_announcement(0));
+    assert!(fixture.post_step(1, announcement.clone()).is_err());
+    let in_use = Announcement::new(
+        fixture.get_attempt().reshare.id,
+        1,
+        &fixture.test.servers[2].signing_key,
+    );
     assert!(fixture.post_step(1, ReshareStep::Announcement(in_use)).is_err());
-    let short = Announcement { helper_keys: Vec::new(), ..announcement.clone() };
-    assert!(fixture.post_step(0, ReshareStep::Announcement(short)).is_err());
-    assert_eq!(fixture.post_step(0, ReshareStep::Announcement(announcement)), Ok(()));
+    assert_eq!(fixture.post_step(0, announcement), Ok(()));
 }
 
 #[test]
-fn a_complaint_removes_only_an_invalid_dealing_and_bars_its_dealer() {
-    let mut fixture = Fixture::with_dealings();
-    let complain = |fixture: &mut Fixture, dealer, key_dealer| {
-        let dealing_digest = fixture.get_attempt().dealings[&dealer].get_digest();
-        let private_key = *fixture.secrets[1].derive_private_key(key_dealer);
-        fixture
-            .post_step(1, ReshareStep::Complaint(Complaint { dealer, dealing_digest, private_key }))
-    };
-    for key_dealer in [0, 2] {
-        let expected = ChangeError::FalseComplaint { dealer: 0 }.into();
-        assert_eq!(complain(&mut fixture, 0, key_dealer), Err(expected));
-    }
-    let Some(PendingReshare::Running(attempt)) = &mut fixture.reshares.pending else { panic!() };
-    attempt.dealings.remove(&2);
-    let foreign_share = fixture.create_dealing(3, 2);
-    assert!(fixture.post_step(3, foreign_share).is_err());
-    let wrong_keys = fixture.create_dealing(2, 3);
-    fixture.post_step(3, wrong_keys).unwrap();
-    assert_eq!(complain(&mut fixture, 3, 3), Ok(()));
-    let [barred, other] = [3, 2].map(|dealer| fixture.create_dealing(dealer, dealer));
-    assert_eq!(fixture.post_step(3, barred), Err(ChangeError::WrongReshareStep.into()));
-    assert_eq!(fixture.post_step(2, other), Ok(()));
+fn only_more_than_f_rejections_remove_a_dealing_and_bar_its_dealer() {
+    let mut fixture = Fixture::with_dealings(3);
+    let dealing_digest = fixture.get_attempt().dealings[&2].get_digest();
+    let rejection = ReshareStep::Rejection { dealer: 2, dealing_digest };
+    fixture.post_step(0, rejection.clone()).unwrap();
+    assert!(fixture.post_step(0, rejection.clone()).is_err());
+    assert!(fixture.post_step(1, ReshareStep::Rejection { dealer: 1, dealing_digest }).is_err());
+    assert_eq!(fixture.get_attempt().dealings.len(), 3);
+    fixture.post_step(3, rejection).unwrap();
+    let [barred, other] = [2, 3].map(|dealer| fixture.create_dealing(dealer));
+    assert_eq!(fixture.post_step(2, barred.clone()), Err(ChangeError::WrongReshareStep.into()));
+    assert!(fixture.post_step(3, barred).is_err(), "it shares another server's share");
+    assert_eq!(fixture.post_step(3, other), Ok(()));
 }
 
 #[test]
-fn a_handover_needs_the_roster_on_which_enough_helpers_agree() {
-    let mut fixture = Fixture::with_dealings();
-    let current = fixture.test.network.get_config().roster.clone();
-    let attempt = fixture.get_attempt().clone();
-    let polynomial = attempt.reshare.combine_commitments(&attempt.list_dealers(&current)).unwrap();
-    let roster = Roster { version: 1, polynomial, members: attempt.list_members(&current) };
-    let mut change = fixture.change.clone();
-    change.handover = Some(Handover { roster: roster.clone(), endorsements: Vec::new() });
-    for helper in 0..4 {
+fn a_handover_needs_the_roster_that_a_quorum_has_confirmed() {
+    let mut fixture = Fixture::with_dealings(3);
+    fixture.advance_time(1000);
+    let (change, current) = (fixture.create_handover(), fixture.get_roster().clone());
+    let roster = change.handover.clone().unwrap().roster;
+    assert_eq!(roster.members[3].signing_key, current.members[3].signing_key);
+    for member in 0..4 {
         assert_eq!(fixture.reshares.check_handover(&change), Err(ChangeError::NotReshared.into()));
-        let polynomial = if helper == 0 { &current.polynomial } else { &roster.polynomial }.clone();
-        let delivery = Delivery {
-            ephemeral_key: current.members[0].signing_key,
-            ciphertexts: vec![[0; 32]; 4],
-        };
-        let dealings_digest = attempt.hash_dealings();
-        fixture
-            .post_step(helper, ReshareStep::Delivery { dealings_digest, polynomial, delivery })
-            .unwrap();
+        fixture.post_confirmation(member, if member == 0 { &current } else { &roster });
     }
     assert_eq!(fixture.reshares.check_handover(&change), Ok(()));
     let mut forged = change.clone();
@@ -197,18 +195,26 @@ fn a_handover_needs_the_roster_on_which_enough_helpers_agree() {
 
     fixture.reshares.apply_change(&change);
     fixture.reshares.apply_change(&Change { handover: None, ..change });
-    assert_eq!(fixture.reshares.applied.unwrap().roster, roster);
+    let applied = fixture.reshares.applied.unwrap();
+    assert_eq!(applied.roster, roster);
+    assert!(applied.dealings[0].1.ciphertexts.iter().map(Vec::len).eq([48, 0, 0, 0]));
 }
 
 #[test]
-fn an_attempt_without_progress_starts_again_with_other_keys() {
-    let mut fixture = Fixture::with_dealings();
-    let (first, network) = (fixture.get_attempt().reshare.id, fixture.test.network.clone());
-    let timeout_ms = 3 * compute_grace_ms(&network.get_config().parameters);
-    fixture.reshares.advance_time(&network, START_MS + timeout_ms - 1);
-    assert_eq!(fixture.get_attempt().reshare.id, first);
-    fixture.reshares.advance_time(&network, START_MS + timeout_ms);
+fn dealings_without_proofs_need_every_member_and_are_replaced_after_a_timeout() {
+    let mut fixture = Fixture::with_dealings(4);
+    let (first, change) = (fixture.get_attempt().reshare, fixture.create_handover());
+    let roster = change.handover.clone().unwrap().roster;
+    (0..3).for_each(|member| fixture.post_confirmation(member, &roster));
+    assert!(!first.has_proofs && fixture.reshares.check_handover(&change).is_err());
+    let running = fixture.reshares.clone();
+    fixture.post_confirmation(3, &roster);
+    assert_eq!(fixture.reshares.check_handover(&change), Ok(()));
+
+    fixture.reshares = running;
+    fixture.advance_time(1);
     let attempt = fixture.get_attempt();
-    assert!(attempt.reshare.id != first && attempt.announcements.is_empty());
-    assert_eq!(attempt.failure_count, 1);
+    assert!(
+        attempt.reshare.has_proofs && attempt.reshare.id != first.id && attempt.dealings.is_empty()
+    );
 }

@@ -1,17 +1,19 @@
-//! This server's part in resharing the master key, as a dealer, a helper and a member.
+//! This server's part in resharing the master key, as a dealer and as a member of the next roster.
 //!
-//! It is one task beside the event loop, and acts only on committed state. The helper's secret stays in
-//! memory, so no disk ever opens a dealing. A restart loses only the role of a helper, since a member
-//! opens its share with its signing key.
+//! It is one task beside the event loop, and acts only on committed state. It keeps nothing that a restart
+//! must recover, except the signing key that it has announced.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
-use qcf_ceremony::RosterKeys;
+use qcf_ceremony::{RosterKeys, Terms};
 use qcf_consensus::{PeerKey, Runtime};
-use qcf_crypto::{reshare::HelperSecret, threshold::MasterShare};
+use qcf_crypto::{
+    reshare::{Dealing, DealingVerifier, Reshare},
+    threshold::MasterShare,
+};
 use qcf_protocol::{
-    Digest, ServerIndex,
-    change::reshare::{Announcement, Complaint, ReshareStep},
+    Digest, Roster, ServerIndex,
+    change::reshare::{Announcement, ReshareStep},
     mixing::Transaction,
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -31,6 +33,8 @@ use crate::{
 /// After an error of the key directory, and between two submissions of a step. It is longer than the
 /// age at which the replica gossips a repeated payload again.
 const RETRY_INTERVAL: RoundTrips = RoundTrips(12.0);
+/// The proofs that are verified for one tip: about a second of work.
+const VERIFIED_DEALING_COUNT: usize = 3;
 
 /// What the task shares with its work on blocking threads.
 #[derive(Clone)]
@@ -52,9 +56,11 @@ struct State {
 /// What this server has contributed to one attempt.
 struct Participation {
     attempt_id: Digest,
-    /// `None` until it has announced itself.
-    secret: Option<HelperSecret>,
+    has_announced: bool,
     has_dealt: bool,
+    verifier: Option<DealingVerifier>,
+    /// Whether the proof is valid, by the digest of the dealing and its dealer.
+    verdicts: BTreeMap<(Digest, ServerIndex), bool>,
     /// The digest of the dealings that it has opened.
     opened_dealings: Option<Digest>,
     /// Each with the agreed time of its last submission.
@@ -93,13 +99,13 @@ impl Resharer {
             .take_if(|own| attempt.is_none_or(|it| it.reshare.id != own.attempt_id));
         let [pending, applied] = state.list_unopened_results(tip);
         if let Some(result) = applied {
-            if self.open_share(result)? {
+            if self.open_result(result)? {
                 self.replica.send_command(Command::ReloadKeys)?;
             }
             state.opened_results[1] = Some(result.get_digest());
         }
         if let Some(result) = pending {
-            self.open_share(result)?;
+            self.open_result(result)?;
             state.opened_results[0] = Some(result.get_digest());
         }
         if let Some(attempt) = attempt
@@ -107,67 +113,78 @@ impl Resharer {
         {
             let own = state.participation.get_or_insert_with(|| Participation {
                 attempt_id: attempt.reshare.id,
-                secret: None,
+                has_announced: false,
                 has_dealt: false,
+                verifier: None,
+                verdicts: BTreeMap::new(),
                 opened_dealings: None,
                 transactions: Vec::new(),
             });
             self.create_dealing(own, tip, attempt, rng)?;
+            self.submit_transactions(own, tip);
             let mut descriptors = attempt.request.descriptors.iter();
             if let Some(index) = descriptors.position(|it| it.identity_key == self.identity_key) {
-                self.create_announcement(own, tip, attempt, index as ServerIndex, rng)?;
-                self.create_delivery(own, tip, attempt, index as ServerIndex, rng)?;
+                self.create_announcement(own, tip, attempt, index as ServerIndex)?;
+                self.verify_next_dealings(own, tip, attempt, index as ServerIndex)?;
+                self.create_confirmation(own, tip, attempt, index as ServerIndex)?;
+                self.submit_transactions(own, tip);
             }
-            self.submit_transactions(own, tip);
         }
         Ok(())
     }
 
-    /// Stores this server's keys of the roster of `result`. Returns whether it has them.
-    fn open_share(&self, result: &ReshareResult) -> anyhow::Result<bool> {
-        let ReshareResult { terms, roster, reshare, dealers, deliveries } = result;
+    /// Returns whether this server has its keys of the roster of `result`.
+    fn open_result(&self, result: &ReshareResult) -> anyhow::Result<bool> {
+        let ReshareResult { terms, roster, reshare, dealings, .. } = result;
+        let dealings = Vec::from_iter(dealings.iter().map(|(dealer, dealing)| (*dealer, dealing)));
+        self.open_share(terms, roster, reshare, &dealings)
+    }
+
+    /// Stores this server's keys of `roster`. Returns whether it has them.
+    fn open_share(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        reshare: &Reshare,
+        dealings: &[(u16, &Dealing)],
+    ) -> anyhow::Result<bool> {
         let Some(index) = roster.find_index(&self.identity_key) else { return Ok(false) };
         if self.keys.has_saved_keys(terms, roster)? {
             return Ok(true);
         }
-        let public_key = &roster.members[usize::from(index)].signing_key;
-        let Some(signing_key) = self.keys.find_signing_key(public_key)? else {
-            tracing::error!(
-                roster.version,
-                "the signing key is lost, so a share needs another reshare"
-            );
-            return Ok(false);
-        };
-        let Ok(share) = reshare.open_share(index, &signing_key, dealers, deliveries) else {
-            tracing::error!(roster.version, "too many helpers have delivered invalid subshares");
-            return Ok(false);
-        };
-        self.keys.save_roster_keys(terms, roster, &RosterKeys { signing_key, share })?;
-        tracing::info!(roster.version, "stored a new share of the master key");
-        Ok(true)
+        let signing_key =
+            self.keys.find_signing_key(&roster.members[usize::from(index)].signing_key)?;
+        let keys = signing_key.filter(|_| !dealings.is_empty()).and_then(|signing_key| {
+            let share = reshare.open_share(index, &signing_key, dealings).ok()?;
+            Some(RosterKeys { signing_key, share })
+        });
+        match &keys {
+            Some(keys) => {
+                self.keys.save_roster_keys(terms, roster, keys)?;
+                tracing::info!(roster.version, "stored a new share of the master key");
+            }
+            None => {
+                tracing::warn!(roster.version, "no share opens: a key is lost, or a dealer lies")
+            }
+        }
+        Ok(keys.is_some())
     }
 
-    /// A continuing member waits for the new ones, since a restart meanwhile would lose its secret.
     fn create_announcement(
         &self,
         own: &mut Participation,
         tip: &Tip,
         attempt: &Attempt,
         index: ServerIndex,
-        rng: &mut StdRng,
     ) -> anyhow::Result<()> {
-        let is_due = attempt.new_members.contains(index) || attempt.has_all_new_members();
-        if own.secret.is_some() || !is_due || !attempt.takes_announcement(index) {
+        if own.has_announced || !attempt.takes_announcement(index) {
             return Ok(());
         }
-        let current = &tip.network.get_config().roster;
-        let key =
-            self.keys.load_or_create_signing_key(&attempt.request.terms, current.version + 1)?;
-        let secret = HelperSecret::generate(rng);
-        let announcement =
-            Announcement::new(own.attempt_id, index, &key, &secret, current.members.len());
+        let version = tip.network.get_config().roster.version + 1;
+        let key = self.keys.load_or_create_signing_key(&attempt.request.terms, version)?;
+        let announcement = Announcement::new(own.attempt_id, index, &key);
         self.add_step(own, index, ReshareStep::Announcement(announcement))?;
-        own.secret = Some(secret);
+        own.has_announced = true;
         Ok(())
     }
 
@@ -178,65 +195,84 @@ impl Resharer {
         attempt: &Attempt,
         rng: &mut StdRng,
     ) -> anyhow::Result<()> {
+        let current = &tip.network.get_config().roster;
         let Some((index, keys)) = &tip.membership else { return Ok(()) };
-        if own.has_dealt || !attempt.takes_dealing(*index) {
+        if own.has_dealt || !attempt.takes_dealing(current, *index) {
             return Ok(());
         }
-        let helper_keys = Vec::from_iter((0..attempt.reshare.member_count).map(|member| {
-            Some(attempt.announcements.get(&member)?.helper_keys[usize::from(*index)])
-        }));
-        let share = MasterShare::from_bytes(&keys.share)?;
-        let mut dealing = attempt.reshare.create_dealing(&share, &helper_keys, rng);
+        let (dealer, share) = (
+            current.members[usize::from(*index)].share_index,
+            MasterShare::from_bytes(&keys.share)?,
+        );
+        let member_keys = attempt.list_member_keys(current);
+        let mut dealing = attempt.reshare.create_dealing(dealer, &share, &member_keys, rng)?;
         if self.hooks.has_mixing_fault(MixingFault::InvalidDealing) {
-            dealing.ciphertexts.iter_mut().for_each(|ciphertext| ciphertext[31] ^= 1);
+            // One victim suffices, and is the case that only a proof reveals while it is absent.
+            let ciphertexts = dealing.ciphertexts.last_mut().into_iter().flatten();
+            ciphertexts.for_each(|ciphertext| ciphertext[31] ^= 1);
         }
         self.add_step(own, *index, ReshareStep::Dealing(dealing))?;
         own.has_dealt = true;
         Ok(())
     }
 
-    /// Complains instead if a row is invalid.
-    fn create_delivery(
+    /// Verifies a few proofs, and leaves the others to the next tip, which may have replaced some.
+    fn verify_next_dealings(
         &self,
         own: &mut Participation,
         tip: &Tip,
         attempt: &Attempt,
         index: ServerIndex,
-        rng: &mut StdRng,
     ) -> anyhow::Result<()> {
-        let (reshare, dealings_digest) = (&attempt.reshare, attempt.hash_dealings());
-        let is_due = attempt.takes_delivery(index) && own.opened_dealings != Some(dealings_digest);
-        // A block may have taken the announcement of an earlier run.
-        let is_announced = |secret: &&HelperSecret| {
-            attempt.announcements[&index].helper_keys[0] == secret.derive_public_key(0)
-        };
-        let Some(secret) = own.secret.as_ref().filter(|_| is_due).filter(is_announced) else {
-            return Ok(());
-        };
         let current = &tip.network.get_config().roster;
-        let (mut rows, mut steps) = (Vec::new(), Vec::new());
-        for (&dealer, dealing) in &attempt.dealings {
-            let private_key = secret.derive_private_key(dealer);
-            match reshare.open_row(dealing, index, &private_key) {
-                Some(row) => rows.push((current.members[usize::from(dealer)].share_index, row)),
-                None => steps.push(ReshareStep::Complaint(Complaint {
-                    dealer,
-                    dealing_digest: dealing.get_digest(),
-                    private_key: *private_key,
-                })),
+        let dealings = attempt.dealings.iter().filter(|(dealer, dealing)| {
+            attempt.reshare.has_proofs
+                && !own.verdicts.contains_key(&(dealing.get_digest(), **dealer))
+        });
+        for (&dealer, dealing) in Vec::from_iter(dealings.take(VERIFIED_DEALING_COUNT)) {
+            let verifier = match &own.verifier {
+                Some(verifier) => verifier,
+                None => own.verifier.insert(DealingVerifier::new(
+                    attempt.reshare,
+                    attempt.list_member_keys(current),
+                )?),
+            };
+            let share_index = current.members[usize::from(dealer)].share_index;
+            let (is_valid, dealing_digest) =
+                (verifier.verify_proof(share_index, dealing).is_ok(), dealing.get_digest());
+            if !is_valid {
+                self.add_step(own, index, ReshareStep::Rejection { dealer, dealing_digest })?;
             }
+            own.verdicts.insert((dealing_digest, dealer), is_valid);
         }
-        if steps.is_empty() {
-            let polynomial = reshare.combine_commitments(&attempt.list_dealers(current))?;
-            let keys =
-                Vec::from_iter(attempt.list_members(current).iter().map(|it| it.signing_key));
-            let mut delivery = reshare.create_delivery(index, &rows, &keys, rng)?;
-            if self.hooks.has_mixing_fault(MixingFault::InvalidDelivery) {
-                delivery.ciphertexts.iter_mut().for_each(|ciphertext| ciphertext[31] ^= 1);
-            }
-            steps.push(ReshareStep::Delivery { dealings_digest, polynomial, delivery });
+        Ok(())
+    }
+
+    fn create_confirmation(
+        &self,
+        own: &mut Participation,
+        tip: &Tip,
+        attempt: &Attempt,
+        index: ServerIndex,
+    ) -> anyhow::Result<()> {
+        let (current, dealings_digest) =
+            (&tip.network.get_config().roster, attempt.hash_dealings());
+        let is_valid = |(dealer, dealing): (&ServerIndex, &Hashed<Dealing>)| {
+            own.verdicts.get(&(dealing.get_digest(), *dealer)) == Some(&true)
+        };
+        if !attempt.takes_confirmation(current, index)
+            || own.opened_dealings == Some(dealings_digest)
+            || (attempt.reshare.has_proofs && !attempt.dealings.iter().all(is_valid))
+        {
+            return Ok(());
         }
-        steps.into_iter().try_for_each(|step| self.add_step(own, index, step))?;
+        let dealings = attempt.list_dealings(current);
+        let roster =
+            attempt.create_roster(current, attempt.reshare.combine_commitments(&dealings)?);
+        if self.open_share(&attempt.request.terms, &roster, &attempt.reshare, &dealings)? {
+            let polynomial = roster.polynomial;
+            self.add_step(own, index, ReshareStep::Confirmation { dealings_digest, polynomial })?;
+        }
         own.opened_dealings = Some(dealings_digest);
         Ok(())
     }
@@ -252,7 +288,7 @@ impl Resharer {
         Ok(())
     }
 
-    /// A dealing that was too late becomes valid again after a complaint.
+    /// A dealing that was too late becomes valid again once another is rejected.
     fn submit_transactions(&self, own: &mut Participation, tip: &Tip) {
         let interval = self.replica.get_round_trip().mul_f64(RETRY_INTERVAL.0);
         let time_ms = tip.ledger.time_ms;
