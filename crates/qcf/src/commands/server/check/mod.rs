@@ -368,6 +368,11 @@ fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
             format!("the keys are for roster version {version}, whose handover is pending"),
         ));
     }
+    let has_run = keys.get_vote_directory().try_exists()?;
+    if roster.find_index(&identity).is_none() && (!has_run || keys.has_later_reshare(network.get_config())?) {
+        let detail = format!("the identity key {identity} joins the roster only through a change");
+        return Ok((CheckStatus::Warning, detail));
+    }
     let index = roster.find_index(&identity).ok_or_else(|| {
         anyhow!("the identity key {identity} in {directory} is not in roster version {version}")
     })?;
