@@ -9,6 +9,8 @@ use std::{
 use parking_lot::Mutex;
 use qcf_protocol::VoteSubject;
 
+use crate::votes::are_conflicting;
+
 /// More than the views in which an engine can still vote. Earlier ones count as lost.
 const MAX_VIEW_COUNT: usize = 1024;
 
@@ -35,14 +37,7 @@ impl CastVotes {
 
     /// Returns whether an honest server may cast `subject` in `view` beside the known votes.
     pub(crate) fn permits(&self, view: u64, subject: VoteSubject) -> bool {
-        use VoteSubject::{Finalize, Notarize, Nullify};
-        let is_conflicting = |&known: &VoteSubject| match (known, subject) {
-            (Notarize { .. }, Notarize { .. }) | (Finalize { .. }, Finalize { .. }) => {
-                known != subject
-            }
-            (Finalize { .. }, Nullify) | (Nullify, Finalize { .. }) => true,
-            _ => false,
-        };
+        let is_conflicting = |&known: &VoteSubject| are_conflicting(known, subject);
         let views = self.views.lock();
         !is_evicted(&views, view)
             && !views.get(&view).is_some_and(|known| known.iter().any(is_conflicting))

@@ -38,7 +38,7 @@ use crate::{
     scheme::Scheme,
     vote_journal::{PAGE_PAYLOAD_SIZE, count_votes, get_partition},
     votes::{
-        EngineVote, VoteSummary, encode_activity_marker, get_attestation, split_epoch,
+        DoubleVote, EngineVote, VoteSummary, encode_activity_marker, get_attestation, split_epoch,
         summarize_vote, to_finalization,
     },
 };
@@ -137,6 +137,7 @@ pub struct Engine {
     events: mpsc::Receiver<EngineEvent>,
     /// By roster index.
     held_votes: Vec<HeldVotes>,
+    double_vote: Option<DoubleVote>,
     task: Handle<()>,
 }
 
@@ -293,7 +294,7 @@ impl Engine {
                 .start(votes, certificates, resolver)
                 .await;
         });
-        Self { scheme, router, inboxes, blocklist, events, held_votes, task }
+        Self { scheme, router, inboxes, blocklist, events, held_votes, double_vote: None, task }
     }
 
     /// Returns `None` if the engine has stopped, as after an error of its journal.
@@ -335,6 +336,11 @@ impl Engine {
             Ok(false) => {}
             Err(misbehavior) => self.blocklist.block_peer(sender, misbehavior),
         }
+    }
+
+    /// Returns the votes for which [`Self::deliver`] has just blocked their sender.
+    pub fn take_double_vote(&mut self) -> Option<DoubleVote> {
+        self.double_vote.take()
     }
 
     /// Moves the engine past a checkpoint of its epoch that `sender` supplied outside the engine.
@@ -474,7 +480,10 @@ impl Engine {
         if self.scheme.get_index(get_attestation(&vote).signer) != Some(sender) {
             return Err(Misbehavior::WrongSigner { view: summary.view });
         }
-        self.held_votes[usize::from(sender)].insert(&summary, content)?;
+        let earlier_votes = self.held_votes[usize::from(sender)].clone();
+        (self.held_votes[usize::from(sender)].insert(&summary, content)).inspect_err(|_| {
+            self.double_vote = earlier_votes.find_conflict(sender, &summary, content)
+        })?;
         let mut router = self.router.lock();
         router.record_peer_vote(sender, &summary);
         Ok(summary.view >= router.entered_view.saturating_sub(MAX_VOTE_AGE_VIEWS))

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use qcf_protocol::{Digest, VoteSubject};
+use qcf_protocol::{Digest, ServerIndex, VoteSubject};
 
-use crate::{blocklist::Misbehavior, votes::VoteSummary};
+use crate::{
+    blocklist::Misbehavior,
+    votes::{DoubleVote, VoteSummary, get_vote_signature},
+};
 
 /// The three votes of a view, and one of the view before.
 pub(crate) const HELD_VOTE_COUNT: usize = 4;
@@ -44,6 +47,23 @@ impl HeldVotes {
     pub(crate) fn has_voted_for(&self, view: u64, expected: &Digest) -> bool {
         let vote = self.0.get(&(view, VoteKind::Notarize));
         matches!(vote, Some((VoteSubject::Notarize { block, .. }, _)) if block == expected)
+    }
+
+    /// Returns `vote`, whose encoding is `content`, with a held vote that conflicts with it.
+    pub(crate) fn find_conflict(
+        &self,
+        signer: ServerIndex,
+        vote: &VoteSummary,
+        content: &[u8],
+    ) -> Option<DoubleVote> {
+        let second = (vote.subject, get_vote_signature(content)?);
+        self.0.iter().filter(|((view, _), _)| *view == vote.view).find_map(
+            |(_, (subject, held))| {
+                let votes = [(*subject, get_vote_signature(held)?), second];
+                Some(DoubleVote { signer, view: vote.view, votes })
+                    .filter(DoubleVote::is_conflicting)
+            },
+        )
     }
 
     pub(crate) fn list_votes(&self) -> Vec<Vec<u8>> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{
@@ -15,7 +16,7 @@ use commonware_consensus::{
 use commonware_cryptography::{certificate::Attestation, sha256};
 use commonware_utils::sequence::FixedBytes;
 use qcf_crypto::multisig::{Signature, SigningKey};
-use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers, VoteSubject};
+use qcf_protocol::{Certificate, Digest, Network, ServerIndex, Signers, VerifyError, VoteSubject};
 
 use crate::scheme::{Scheme, pack_certificate, unpack_certificate};
 
@@ -28,6 +29,39 @@ pub struct VoteSummary {
     pub epoch: u64,
     pub view: u64,
     pub subject: VoteSubject,
+}
+
+/// Two votes that one server has sent for one view. Their signatures are not checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DoubleVote {
+    pub signer: ServerIndex,
+    pub view: u64,
+    pub votes: [(VoteSubject, Signature); 2],
+}
+
+impl DoubleVote {
+    pub fn is_conflicting(&self) -> bool {
+        are_conflicting(self.votes[0].0, self.votes[1].0)
+    }
+
+    /// Verifies both signatures for the latest epoch of `network`.
+    pub fn verify(&self, network: &Network) -> Result<(), VerifyError> {
+        self.votes.iter().try_for_each(|(subject, signature)| {
+            let message =
+                subject.encode_message(network.get_id(), network.get_config().epoch, self.view);
+            network.verify_server_signature(self.signer, &message, signature)
+        })
+    }
+}
+
+/// Returns whether no honest server casts both votes in one view.
+pub(crate) fn are_conflicting(first: VoteSubject, second: VoteSubject) -> bool {
+    use VoteSubject::{Finalize, Notarize, Nullify};
+    match (first, second) {
+        (Notarize { .. }, Notarize { .. }) | (Finalize { .. }, Finalize { .. }) => first != second,
+        (Finalize { .. }, Nullify) | (Nullify, Finalize { .. }) => true,
+        _ => false,
+    }
 }
 
 /// Reads a message of the vote channel.

@@ -124,6 +124,7 @@ impl State {
                 self.accept(submission).map(MixingResponse::Accepted)
             }
             MixingRequest::Report(_)
+            | MixingRequest::Evidence { .. }
             | MixingRequest::ListRevocations(_)
             | MixingRequest::Revoke { .. } => Err(Rejection::Unavailable),
             MixingRequest::FindManifests { first, last } => {

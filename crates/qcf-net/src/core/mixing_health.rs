@@ -28,12 +28,15 @@ pub struct MixingHealth {
     pub key_age_ms: Option<u64>,
     /// The unfinished ones, oldest first.
     pub batches: Vec<BatchHealth>,
-    /// Those that f + 1 servers report, and so an honest one.
+    /// Those that f + 1 servers report, and so an honest one, and those of [`Core::confirm_faults`].
     pub faulty_servers: Vec<FaultyServer>,
     /// The servers that report an invalid proof of any other server. They may lie, so it is not named.
     pub unconfirmed_reporters: Vec<ServerIndex>,
     /// It names a mailbox only if most servers do.
     pub growth: GrowthReport,
+    /// Each of those with a server that it accuses.
+    #[serde(skip)]
+    pub(super) unconfirmed_faults: Vec<(ServerIndex, ServerIndex, ProofKind)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -107,6 +110,7 @@ fn merge_reports(
         }
     }
     let (mut faulty_servers, mut unconfirmed_reporters) = (Vec::new(), BTreeSet::new());
+    let mut unconfirmed_faults = Vec::new();
     for (index, list) in accusations {
         let reporters = BTreeSet::from_iter(list.iter().map(|(_, reporter)| *reporter));
         let count_reports = |kind: &ProofKind| list.iter().filter(|it| it.0 == *kind).count();
@@ -114,7 +118,11 @@ fn merge_reports(
             Some(proof) if reporters.len() >= threshold => {
                 faulty_servers.push(FaultyServer { index, reporter_count: reporters.len(), proof })
             }
-            _ => unconfirmed_reporters.extend(reporters),
+            _ => {
+                unconfirmed_reporters.extend(reporters);
+                unconfirmed_faults
+                    .extend(list.iter().map(|&(kind, reporter)| (reporter, index, kind)));
+            }
         }
     }
     Some(MixingHealth {
@@ -123,6 +131,7 @@ fn merge_reports(
         batches: batches.collect(),
         faulty_servers,
         unconfirmed_reporters: unconfirmed_reporters.into_iter().collect(),
+        unconfirmed_faults,
         growth: merge_growth(&Vec::from_iter(reports.iter().map(|(_, report)| &report.growth)))?,
     })
 }
@@ -215,8 +224,11 @@ mod tests {
                 }],
                 unconfirmed_reporters: (0..13).collect(),
                 growth: create_growth(1, 300),
+                unconfirmed_faults: Vec::new(),
             };
-            assert_eq!(merge_reports(&reports, 40), Some(expected));
+            let mut health = merge_reports(&reports, 40).unwrap();
+            assert!(health.unconfirmed_faults.drain(..).all(|(reporter, ..)| reporter < 13));
+            assert_eq!(health, expected);
             assert_eq!(merge_reports(&reports[..26], 40), None);
         }
     }

@@ -12,6 +12,7 @@ mod device_sleep;
 mod envelope_preparation;
 mod envelope_upload;
 mod epochs;
+mod evidence;
 mod gateway_transitions;
 mod heads;
 mod health;

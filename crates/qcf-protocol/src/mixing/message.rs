@@ -7,10 +7,11 @@ use qcf_mixnet::EncryptionKey;
 
 use super::{
     Acceptance, BatchId, EnvelopeSubmission, KeyAnnouncement, MixingError, MixingProof,
-    MixingReport, SlotKey, VerifiedMixingView,
+    MixingReport, ProofKind, SlotKey, VerifiedMixingView,
 };
 use crate::{
-    Checkpoint, HeadProof, Network, Nonce, NonceProof, VerifiedCheckpoint, VerifyError,
+    Checkpoint, HeadProof, Network, Nonce, NonceProof, ServerIndex, VerifiedCheckpoint,
+    VerifyError,
     error::require,
     registration::{Revocation, RevocationList, RevocationSuffix},
 };
@@ -32,6 +33,8 @@ pub enum MixingRequest {
     /// Answered like [`Self::ListRevocations`] of `start`, once the list no longer takes `revocation`: it
     /// holds it, or refuses it for a reason that the client can compute. Repeating it is safe.
     Revoke { revocation: Box<Revocation>, start: u32 },
+    /// Asks for the evidence file of a fault in a report, from `offset` on.
+    Evidence { server: ServerIndex, kind: ProofKind, offset: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +44,11 @@ pub enum MixingResponse {
     Manifests(ManifestRange),
     Report(MixingReport),
     Revocations(Checkpoint, RevocationSuffix),
+    /// `size` is that of the whole file.
+    Evidence {
+        bytes: Vec<u8>,
+        size: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -53,6 +53,8 @@ pub const MAX_COVER_COUNT: u32 = MAX_BATCH_ROW_COUNT / 2;
 pub const MAX_BLOCK_TRANSACTION_COUNT: usize = 1024;
 /// The encoded size of a block's transactions: 1,024 envelopes and three slices.
 pub const MAX_BLOCK_TRANSACTIONS_SIZE: usize = 1536 << 10;
+/// The bytes of an evidence file in one response.
+pub const EVIDENCE_PART_SIZE: usize = 192 << 10;
 
 /// Why a transaction is not valid on a state. It may be valid on an earlier or a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,7 +12,7 @@ pub struct MixingReport {
     pub batches: Vec<(BatchId, BatchProgress)>,
     /// Of the latest key.
     pub key_age_ms: Option<u64>,
-    /// The servers whose signature on an invalid proof this one has seen since it started.
+    /// The servers whose signature on an invalid proof, or on two conflicting votes, this one has seen.
     pub faults: Vec<(ServerIndex, ProofKind)>,
     pub growth: GrowthReport,
 }
@@ -104,4 +104,22 @@ pub enum ProofKind {
     Share,
     Combination,
     Dealing,
+    /// Two conflicting votes in one view.
+    DoubleVote,
+}
+
+impl ProofKind {
+    pub const ALL: [Self; 5] =
+        [Self::Hop, Self::Share, Self::Combination, Self::Dealing, Self::DoubleVote];
+
+    /// It is the same as in JSON.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Hop => "hop",
+            Self::Share => "share",
+            Self::Combination => "combination",
+            Self::Dealing => "dealing",
+            Self::DoubleVote => "double_vote",
+        }
+    }
 }

@@ -15,6 +15,7 @@ mod record_index;
 pub mod reshare;
 #[cfg(test)]
 mod retention_tests;
+mod state_proof;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub use record_index::{
     IndexChecksum, IndexEntry, IndexKey, IndexUpdate, RecordIndex, RecordKey, to_record_key,
 };
 use reshare::Reshares;
+pub use state_proof::StateProof;
 pub use summary::Summary;
 
 /// Cloning shares every period, and a block copies only the periods that it writes to.

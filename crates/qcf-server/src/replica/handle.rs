@@ -18,14 +18,15 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::{
     State, Status,
     consensus::candidate::Candidate,
+    evidence::EvidenceStore,
     freshness::attester::AttestationReply,
     growth::GrowthMonitor,
-    mixing::{BlobStore, FaultLog},
+    mixing::BlobStore,
     pending::{mempool::OutcomeReply, nonces::NonceReply},
     status::StatusTimer,
     storage::disk::{omit_damaged, read_page},
 };
-use crate::ledger::{Ledger, Summary};
+use crate::ledger::{Ledger, StateProof, Summary};
 
 /// The latest checkpoint whose records are readable from the store.
 #[derive(Clone)]
@@ -47,7 +48,7 @@ pub struct ReplicaHandle {
     pub(super) status_timer: Arc<StatusTimer>,
     pub(super) store: Arc<Store>,
     pub(super) blobs: Arc<BlobStore>,
-    pub(super) mixing_faults: Arc<parking_lot::Mutex<FaultLog>>,
+    pub(super) evidence: Arc<EvidenceStore>,
     pub(super) growth: Arc<parking_lot::Mutex<GrowthMonitor>>,
     /// Ends the process after a read has failed other than by damage. It is full only if it holds
     /// such an error already.
@@ -87,6 +88,10 @@ impl Tip {
 
     pub fn create_reshare_report(&self) -> Option<ReshareReport> {
         self.ledger.get_reshares().create_report(&self.network.get_config().roster)
+    }
+
+    pub(crate) fn prove_state(&self) -> StateProof {
+        StateProof::new(&self.checkpoint, &self.ledger)
     }
 
     /// Returns what a state transfer starts from.

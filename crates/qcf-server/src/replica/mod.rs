@@ -8,6 +8,7 @@
 //! A failed assertion ends the process. None depends on what a peer sends.
 
 mod consensus;
+mod evidence;
 mod freshness;
 mod growth;
 mod handle;
@@ -34,6 +35,7 @@ use std::{
 
 use anyhow::Context;
 use commonware_runtime::reschedule;
+pub use evidence::{Evidence, MAX_EVIDENCE_SIZE, Verdict, verify_evidence};
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,
@@ -278,7 +280,7 @@ impl<E: Runtime> Replica<E> {
                 status_timer: Arc::new(StatusTimer::new(&context)),
                 store: disk.store.clone(),
                 blobs: Arc::new(BlobStore::new(&data_directory)),
-                mixing_faults: Arc::default(),
+                evidence: Arc::new(evidence::EvidenceStore::open(&data_directory)),
                 growth: Arc::default(),
                 storage_errors,
                 round_trip: timeouts.round_trip,

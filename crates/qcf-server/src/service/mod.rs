@@ -117,6 +117,11 @@ impl Service {
                 let commit = self.replica.submit_revocation(revocation);
                 self.wait_for_commit(commit).await?.prove_revocations(start)
             }
+            MixingRequest::Evidence { server, kind, offset } => {
+                let part = self.replica.read_evidence((server, kind), offset);
+                let (bytes, size) = part.ok_or(Rejection::Unavailable)?;
+                MixingResponse::Evidence { bytes, size }
+            }
             MixingRequest::Report(epoch) => {
                 // The report names servers by their index in that epoch.
                 let tip = self.replica.get_serving_tip()?;

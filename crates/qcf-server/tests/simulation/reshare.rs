@@ -11,6 +11,8 @@ use qcf_testing::{
     cluster::{Cluster, Setup},
 };
 
+use crate::mixing::evidence::{check_evidence, list_faults};
+
 /// Allows for an attempt without proofs that times out, and for the reshare of a mixing key.
 const CHANGE_TIMEOUT_MS: u64 = 60_000;
 
@@ -99,6 +101,9 @@ fn dealings_that_cheat_an_absent_member_are_rejected_and_replaced() {
         let tip = cluster.get_replica(2).unwrap().get_tip().unwrap();
         let dealings = &tip.get_ledger().get_reshares().applied.as_ref().unwrap().dealings;
         assert!(dealings.iter().map(|(share_index, _)| *share_index).eq(2..7));
+        let faults = list_faults(cluster);
+        assert!(faults.iter().all(|(server, _)| *server < 2), "{faults:?}");
+        check_evidence(cluster, *faults.first().unwrap());
     });
 }
 

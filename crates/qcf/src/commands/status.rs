@@ -48,6 +48,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
     progress.set_message("Asking every active server for the receipt of a test record");
     let health = block_on(async { Ok(core.check_receipts(health, probe_timeout).await) })?;
     let mixing = block_on(async { Ok(core.check_mixing(&health, probe_timeout).await) })?;
+    #[cfg(feature = "operator")]
+    let mixing = mixing.map(|mixing| confirm_faults(&core, mixing, probe_timeout)).transpose()?;
     let relays = block_on(async { Ok(core.check_relays().await) })?;
 
     let heading = ["SERVER", "NAME", "STATE", "HEIGHT", "LATENCY", ""].map(String::from).into();
@@ -66,6 +68,28 @@ pub fn run(arguments: Arguments) -> CommandResult {
     text += &format!("\n\n{mixing_text}\n\n{}", describe_relays(&relays));
     let exit = if health.tolerated_failures.is_some() { Exit::Done } else { Exit::Failed };
     Ok(Report::new(Status { health, relays, mixing, mixes: [] }, text).with_exit(exit))
+}
+
+/// Only the operators' builds can verify evidence.
+#[cfg(feature = "operator")]
+fn confirm_faults(
+    core: &qcf_client::core::Core,
+    mut mixing: MixingHealth,
+    probe_timeout: Duration,
+) -> Result<MixingHealth, crate::outcome::CommandError> {
+    let network = core.get_network();
+    let verify = |bytes: &[u8]| {
+        let verdict = qcf_server::replica::verify_evidence(&network, bytes).ok()?;
+        let member = &verdict.network.get_config().roster.members[usize::from(verdict.server)];
+        Some((
+            network.get_config().roster.find_index(&member.descriptor.identity_key)?,
+            verdict.kind,
+        ))
+    };
+    block_on(async move {
+        core.confirm_faults(&mut mixing, probe_timeout, verify).await;
+        Ok(mixing)
+    })
 }
 
 fn describe_relays(relays: &[RelayHealth]) -> String {

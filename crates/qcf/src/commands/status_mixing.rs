@@ -1,7 +1,7 @@
 //! The part of `qcf status` about mixing by the servers, and about the growth of the mailboxes.
 
 use qcf_client::core::{BatchHealth, MixingHealth, ServerHealth};
-use qcf_protocol::mixing::{BatchStage, GrowthReport, get_threshold};
+use qcf_protocol::mixing::{BatchStage, GrowthReport, ProofKind, get_threshold};
 
 use crate::terminal::format_table;
 
@@ -22,16 +22,21 @@ pub fn describe_mixing(mixing: Option<&MixingHealth>, servers: &[ServerHealth]) 
         format!("{}\n\n{key}", format_table(&Vec::from_iter([heading].into_iter().chain(rows))))
     };
     for server in &mixing.faulty_servers {
-        let proof = format!("{:?}", server.proof).to_lowercase();
+        let name = servers.get(usize::from(server.index)).map_or("", |it| &it.name);
+        let source = match server.reporter_count >= get_threshold(servers.len()) {
+            true => format!("as {} servers report", server.reporter_count),
+            false => "as its signatures prove".to_owned(),
+        };
         text += &format!(
-            "\nServer {} has signed an invalid {proof}, as {} servers report.",
-            server.index, server.reporter_count
+            "\nServer {} ({name}) has {}, {source}.",
+            server.index,
+            describe_fault(server.proof)
         );
     }
     if !mixing.unconfirmed_reporters.is_empty() {
         let indexes = Vec::from_iter(mixing.unconfirmed_reporters.iter().map(u16::to_string));
         text += &format!(
-            "\nThese servers report an invalid proof that too few others confirm: {}. Ask their operators.",
+            "\nThese servers report an invalid proof that too few others confirm: {}. Ask their operators for the evidence.",
             indexes.join(", ")
         );
     }
@@ -56,6 +61,13 @@ fn describe_growth(growth: &GrowthReport) -> String {
         format_table(&Vec::from_iter([heading].into_iter().chain(rows))),
         growth.hot_mailbox_count
     )
+}
+
+pub fn describe_fault(kind: ProofKind) -> String {
+    match kind {
+        ProofKind::DoubleVote => "voted twice in one view".to_owned(),
+        kind => format!("signed an invalid {}", kind.get_name()),
+    }
 }
 
 fn format_row(

@@ -13,6 +13,7 @@ mod cluster;
 mod codenames;
 mod command_line;
 mod completeness;
+mod evidence;
 #[cfg(all(feature = "interop-tests", target_os = "linux"))]
 mod failing_lock;
 #[cfg(all(feature = "interop-tests", target_os = "linux"))]

@@ -25,7 +25,7 @@ use crate::{
         reshare::{Attempt, PendingReshare, ReshareResult},
     },
     replica::{
-        KeySource, ReplicaHandle, Tip, handle::Command, peers::Peers,
+        KeySource, ReplicaHandle, Tip, evidence::Evidence, handle::Command, peers::Peers,
         storage::disk::spawn_blocking_task, time::RoundTrips,
     },
 };
@@ -242,6 +242,9 @@ impl Resharer {
                 (verifier.verify_proof(share_index, dealing).is_ok(), dealing.get_digest());
             if !is_valid {
                 self.add_step(own, index, ReshareStep::Rejection { dealer, dealing_digest })?;
+                self.submit_transactions(own, tip);
+                let evidence = Evidence::ReshareDealing { state: tip.prove_state(), dealer };
+                self.replica.evidence.add_evidence(&tip.network, &evidence);
             }
             own.verdicts.insert((dealing_digest, dealer), is_valid);
         }

@@ -23,7 +23,7 @@ use super::{
 use crate::{
     hooks::MixingFault,
     ledger::mixing::{Dkg, Keys},
-    replica::Tip,
+    replica::{Tip, evidence::Evidence},
 };
 
 /// The prices on the meter, for each server of the roster.
@@ -169,7 +169,12 @@ impl Participation {
                     count = complaints.len(),
                     "dealers sent invalid shares"
                 );
-                complaints.into_iter().for_each(|step| self.add_step(tip, &membership, step));
+                for step in complaints {
+                    let (complaint, state) =
+                        (self.add_step(tip, &membership, step), tip.prove_state());
+                    let evidence = Evidence::MixingDealing { state, complaint };
+                    environment.report_evidence(&tip.network, evidence).await?;
+                }
             }
             Opened::Key(key, shares) => {
                 let (keys, number) = (environment.keys.clone(), self.number);
@@ -188,10 +193,16 @@ impl Participation {
         Ok(())
     }
 
-    fn add_step(&mut self, tip: &Tip, (own_index, keys): &Membership, step: DkgStep) {
+    fn add_step(
+        &mut self,
+        tip: &Tip,
+        (own_index, keys): &Membership,
+        step: DkgStep,
+    ) -> Arc<Transaction> {
         let statement = Statement::Dkg { number: self.number, step };
-        self.transactions
-            .push((Arc::new(statement.sign(&tip.network, *own_index, &keys.signing_key)), None));
+        let transaction = Arc::new(statement.sign(&tip.network, *own_index, &keys.signing_key));
+        self.transactions.push((transaction.clone(), None));
+        transaction
     }
 
     /// A dealing that was too late becomes valid again after a complaint.

@@ -18,14 +18,15 @@ use tokio::sync::{Semaphore, watch};
 
 use super::{
     audit_cache::AuditCache,
+    claims::SignedClaim,
     download::WINDOW_PART_COUNT,
-    evidence::{Evidence, SignedClaim},
     preparation::PreparedHop,
     turns::{Penalties, TimeoutEstimator},
     workers::{Priority, WorkerQueue},
 };
 use crate::replica::{
     KeySource, ReplicaHandle, Tip,
+    evidence::Evidence,
     peers::Peers,
     storage::disk::{omit_damaged, spawn_blocking_task},
     time::{RoundTrips, to_ms, to_unix_ms},
@@ -145,8 +146,16 @@ impl<E: Runtime> Environment<E> {
         self.download_windows.lock().entry(peer).or_insert_with(create_window).clone()
     }
 
-    pub(super) fn report_evidence(&self, network: &Network, evidence: Evidence) {
-        self.replica.mixing_faults.lock().add_evidence(network, evidence);
+    pub(super) fn report_evidence(
+        &self,
+        network: &Arc<Network>,
+        evidence: Evidence,
+    ) -> impl Future<Output = anyhow::Result<()>> + Send + use<E> {
+        let (store, network) = (self.replica.evidence.clone(), network.clone());
+        self.run_blocking(move || {
+            store.add_evidence(&network, &evidence);
+            Ok(())
+        })
     }
 
     pub(super) fn get_now_ms(&self) -> u64 {

@@ -16,11 +16,11 @@ use qcf_protocol::{
 use super::{
     JobRequest, JobResult,
     blobs::{BytesOwner, OfferedBlob},
-    evidence::Evidence,
     jobs::JobOutput,
     step::Step,
     stripes::DownloadedHop,
 };
+use crate::replica::evidence::{Evidence, HopInput};
 use crate::{hooks::MixingFault, replica::time::RoundTrips};
 
 /// The prices of one row on the meter.
@@ -109,7 +109,7 @@ impl<E: Runtime> Step<E> {
         let cost = VERIFICATION_COST * row_count as u32;
         let Ok(decoded) = self.environment.compute(self.get_priority(false), cost, verify).await?
         else {
-            self.environment.report_evidence(&self.network, Evidence::Hop { hop, output, proof });
+            self.report_invalid_hop(hop, output, proof).await?;
             return Ok(None);
         };
         self.keep_decoded_output(decoded);
@@ -155,6 +155,26 @@ impl<E: Runtime> Step<E> {
             proof,
             output,
         })
+    }
+
+    async fn report_invalid_hop(
+        &self,
+        hop: SignedHop,
+        output: RowList,
+        proof: ShuffleProof,
+    ) -> anyhow::Result<()> {
+        let Some(state) = self.environment.replica.get_tip().map(|tip| tip.prove_state()) else {
+            return Ok(());
+        };
+        let input = match self.batch.output {
+            Some(_) => HopInput::Output(self.load_previous_output().await?.clone()),
+            None => HopInput::First {
+                envelope_rows: self.read_envelope_rows().await?,
+                cover_count: self.batch.slot.cover_count,
+            },
+        };
+        let evidence = Evidence::Hop { hop, state, input, output, proof };
+        self.environment.report_evidence(&self.network, evidence).await
     }
 
     fn keep_decoded_output(&self, output: DecodedRows) {

@@ -6,10 +6,10 @@
 
 mod audit_cache;
 mod blobs;
+mod claims;
 mod dkg;
 mod download;
 mod environment;
-mod evidence;
 mod export;
 mod hop;
 mod jobs;
@@ -37,26 +37,26 @@ use futures::{
     stream::FuturesUnordered,
 };
 use qcf_consensus::Runtime;
-use qcf_protocol::{
-    Network,
-    mixing::{BatchId, DkgStep, HopId, Statement, Transaction},
-};
+use qcf_mixnet::KeySet;
+use qcf_protocol::mixing::{BatchId, HopId, ProofKind, Transaction};
 use tokio::sync::mpsc;
 
 use self::{
-    audit_cache::AuditCache, environment::RolePenalties, evidence::Evidence, step::Step,
-    turns::list_hop_order,
+    audit_cache::AuditCache, environment::RolePenalties, step::Step, turns::list_hop_order,
 };
 pub use self::{
     blobs::{BLOB_PART_SIZE, BlobStore, SLICE_DIGESTS_OFFSET},
+    claims::{ClaimedValue, SignedClaim, SliceClaim, hash_check_share, hash_share_list},
     environment::Environment,
-    evidence::{ClaimedValue, FaultLog, SliceClaim},
     export::{ExportFiles, ExportRequest, ExportResult, ExportedBatch},
     jobs::{BlobReference, JobQuery, JobRequest, JobResult},
     status::MixingStatus,
     upload::PartQuery,
 };
-use super::Tip;
+use super::{
+    Tip,
+    evidence::{Evidence, find_accused_dealer},
+};
 use crate::ledger::{MixingState, mixing::Batch};
 
 /// A query that finds the queue full is refused, and its sender repeats it.
@@ -256,7 +256,7 @@ impl<E: Runtime> Mixer<E> {
                     if let Some(mixing) = tip.ledger.get_mixing() {
                         self.environment.get_audit_cache().add_transaction(mixing, &transaction);
                     }
-                    self.find_evidence(&tip.network, transaction);
+                    self.find_evidence(&tip, transaction);
                 }
                 return;
             }
@@ -266,33 +266,25 @@ impl<E: Runtime> Mixer<E> {
         }
     }
 
-    fn find_evidence(&self, network: &Network, transaction: Arc<Transaction>) {
+    fn find_evidence(&self, tip: &Tip, transaction: Arc<Transaction>) {
         let environment = &self.environment;
-        match &*transaction {
-            Transaction::Slice(certificate) => {
-                let (batch, statement) =
-                    (certificate.result.get_batch(), &certificate.result.statement);
-                let mut combinations = environment.combinations.lock();
-                let is_settled = |&(id, index, _): &(BatchId, u32, _), _: &mut _| {
-                    id < batch || (id, index) == (batch, statement.context.index)
-                };
-                for (_, claim) in combinations.extract_if(.., is_settled) {
-                    if claim.contradicts(statement) {
-                        let certificate = transaction.clone();
-                        environment
-                            .report_evidence(network, Evidence::Combination { claim, certificate });
-                    }
-                }
+        // The server that complained holds the evidence.
+        if let Some(dealer) = find_accused_dealer(&transaction) {
+            environment.replica.evidence.add_fault(&tip.network, dealer, ProofKind::Dealing);
+        }
+        let Transaction::Slice(certificate) = &*transaction else { return };
+        let (batch, statement) = (certificate.result.get_batch(), &certificate.result.statement);
+        let is_settled = |&(id, index, _): &(BatchId, u32, _), _: &mut _| {
+            id < batch || (id, index) == (batch, statement.context.index)
+        };
+        let key_number = statement.context.batch.key_number;
+        let key = tip.ledger.get_mixing().and_then(|mixing| mixing.keys.find_key(key_number));
+        for (_, claim) in environment.combinations.lock().extract_if(.., is_settled) {
+            if let Some(key) = key.filter(|_| claim.contradicts(statement)) {
+                let (key_set, certificate) = (KeySet::clone(&key.public), transaction.clone());
+                let evidence = Evidence::Combination { claim, key_set, certificate };
+                self.tasks.push(environment.report_evidence(&tip.network, evidence).boxed());
             }
-            Transaction::Statement(signed) => {
-                if let Statement::Dkg { step: DkgStep::Complaint(complaint), .. } =
-                    &signed.statement
-                {
-                    let (dealer, complaint) = (complaint.dealer, transaction.clone());
-                    environment.report_evidence(network, Evidence::Dealing { dealer, complaint });
-                }
-            }
-            _ => {}
         }
     }
 }

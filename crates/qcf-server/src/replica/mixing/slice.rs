@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_consensus::Runtime;
 use qcf_crypto::multisig::Signature;
 use qcf_mixnet::{
-    CheckShare, KeyShares, ROW_SIZE, SLICE_ROW_COUNT, ShareList, Slice, SliceContext,
+    CheckShare, KeySet, KeyShares, ROW_SIZE, SLICE_ROW_COUNT, ShareList, Slice, SliceContext,
     SlicePlaintexts, SliceStatement, VerifiedShareList,
 };
 use qcf_protocol::{
@@ -19,14 +19,13 @@ use qcf_protocol::{
 use super::{
     JobRequest, JobResult,
     blobs::OfferedBlob,
-    evidence::{
-        ClaimedValue, Evidence, SignedClaim, SliceClaim, hash_check_share, hash_share_list,
-    },
+    claims::{ClaimedValue, SignedClaim, SliceClaim, hash_check_share, hash_share_list},
     jobs::{BlobReference, JobOutput},
     share_files::load_valid_shares,
     step::Step,
 };
 use crate::hooks::MixingFault;
+use crate::replica::evidence::Evidence;
 
 /// Holds a list of shares or of plaintexts.
 const MAX_BLOB_SIZE: usize = SLICE_ROW_COUNT * ROW_SIZE;
@@ -96,12 +95,12 @@ impl<E: Runtime> Step<E> {
                 };
                 let (environment, network, key_set) =
                     (self.environment.clone(), self.network.clone(), self.key_set.clone());
+                let encoded_key_set = self.encoded_key_set.clone();
                 let verify = move || {
                     if share.server != server || statement.verify_share(&key_set, &share).is_err() {
-                        environment.report_evidence(
-                            &network,
-                            Evidence::CheckShare { claim, statement, share },
-                        );
+                        let key_set = KeySet::clone(&encoded_key_set);
+                        let evidence = Evidence::CheckShare { claim, key_set, statement, share };
+                        environment.replica.evidence.add_evidence(&network, &evidence);
                         return Ok(None);
                     }
                     let is_valid =
@@ -199,7 +198,15 @@ impl<E: Runtime> Step<E> {
         let (verified, list) =
             self.environment.compute(self.get_priority(true), cost, verify).await?;
         if let (None, Some(claim)) = (&verified, claim) {
-            self.environment.report_evidence(&self.network, Evidence::Shares { claim, list });
+            let output = self.load_previous_output().await?;
+            let evidence = Evidence::Shares {
+                claim,
+                key_set: KeySet::clone(&self.encoded_key_set),
+                list,
+                slice_digests: output.get_slice_digests().to_vec(),
+                rows: output.get_slice_bytes(index).unwrap_or_default().to_vec(),
+            };
+            self.environment.report_evidence(&self.network, evidence).await?;
         }
         Ok(verified)
     }

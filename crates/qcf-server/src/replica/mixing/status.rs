@@ -26,7 +26,7 @@ pub struct MixingStatus {
     pub key_holders: Option<usize>,
     /// The unfinished ones, oldest first. The metrics omit the lists.
     pub batches: Vec<BatchStatus>,
-    /// The servers of the roster whose signature on an invalid proof this one has seen since it started.
+    /// The servers of the roster whose signature on an invalid proof or a double vote this one has seen.
     pub faults: Vec<FaultStatus>,
     /// The same by `server_INDEX`, which gives each a metric.
     pub is_faulty: BTreeMap<String, bool>,
@@ -52,6 +52,15 @@ impl ReplicaHandle {
         self.growth.lock().get_report()
     }
 
+    /// Returns a part of the evidence file of `fault`, and the size of that file.
+    pub fn read_evidence(
+        &self,
+        fault: (ServerIndex, ProofKind),
+        offset: u64,
+    ) -> Option<(Vec<u8>, u64)> {
+        self.evidence.read_part(&self.get_tip()?.network, fault, offset)
+    }
+
     /// Returns `None` unless the servers mix.
     pub fn get_mixing_status(&self, tip: &Tip) -> Option<MixingStatus> {
         let (status, report) = (tip.get_mixing_status()?, self.create_mixing_report(tip)?);
@@ -65,7 +74,7 @@ impl ReplicaHandle {
                 .map(|(server, _)| (format!("server_{server}"), true))
                 .collect(),
             faults: faults.map(|(server, proof)| FaultStatus { server, proof }).collect(),
-            invalid_proofs_total: self.mixing_faults.lock().get_count(),
+            invalid_proofs_total: self.evidence.count_findings(),
             ..status
         })
     }
@@ -97,7 +106,7 @@ impl ReplicaHandle {
         Some(MixingReport {
             batches: batches.collect(),
             key_age_ms: mixing.keys.get_latest_key().map(|key| time_ms - key.activation_ms),
-            faults: self.mixing_faults.lock().list_faults(&tip.network),
+            faults: self.evidence.list_faults(&tip.network),
             growth: self.get_growth_report(),
         })
     }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::{PeerKey, Runtime};
-use qcf_mixnet::{BatchContext, DecodedKeySet, DecodedRows, KeyShares, RowList, Slice};
+use qcf_mixnet::{BatchContext, DecodedKeySet, DecodedRows, KeySet, KeyShares, RowList, Slice};
 use qcf_protocol::{
     Network, ServerIndex, Signers,
     mixing::{BatchId, HopId, Statement, get_threshold},
@@ -24,7 +24,7 @@ use super::{
     workers::Priority,
 };
 use crate::{
-    ledger::mixing::{Batch, HopOutput},
+    ledger::mixing::{Batch, Hashed, HopOutput},
     replica::{Tip, time::RoundTrips},
 };
 
@@ -44,6 +44,7 @@ pub struct Step<E: Runtime> {
     pub batch: Batch,
     pub context: BatchContext,
     pub key_set: DecodedKeySet,
+    pub encoded_key_set: Hashed<KeySet>,
     pub key_holders: Signers,
     pub share_number: u64,
     pub threshold: usize,
@@ -97,6 +98,7 @@ impl<E: Runtime> Step<E> {
             id: hop,
             context: id.create_context(&tip.network, batch.key_number),
             key_set: key.public.decode().ok()?,
+            encoded_key_set: key.public.clone(),
             key_holders: key.holders,
             share_number: key.share_number,
             threshold: get_threshold(server_count),

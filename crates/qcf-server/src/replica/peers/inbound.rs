@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use qcf_consensus::{Engine, Inbound, PeerKey, PeerSender, Runtime};
+use qcf_consensus::{Engine, Inbound, PeerKey, PeerSender, Runtime, votes::DoubleVote};
 use qcf_crypto::meter::{self, Meter};
 use qcf_protocol::{Block, ServerIndex, attestation::Statement, mixing::Transaction};
 
@@ -25,6 +25,7 @@ use crate::replica::{
         chain::Chain,
         voter::PROOF_CHECK_SIZE,
     },
+    evidence::Evidence,
     mixing::{JobQuery, MixerInput, PartQuery},
     pending::pending_pool::ChainView,
     recovery::block_fetcher::Holders,
@@ -90,6 +91,9 @@ impl<E: Runtime> Replica<E> {
                 if let Some(engine) = self.supervisor.get_engine_mut(&self.epoch) {
                     let now = to_system_time(self.time.now_ms);
                     engine.deliver(message.channel, sender, &message.bytes, now);
+                    if let Some(votes) = engine.take_double_vote() {
+                        self.report_double_vote(votes);
+                    }
                 }
             }
             Verdict::Violation(violation) => self.block_peer(message.sender, violation),
@@ -460,6 +464,16 @@ impl<E: Runtime> Replica<E> {
         for block in blocks {
             self.chain.insert_block(block);
         }
+    }
+
+    /// The engine blocks their sender, which bounds how often this runs.
+    fn report_double_vote(&mut self, votes: DoubleVote) {
+        let (store, network) = (self.handle.evidence.clone(), self.epoch.network.clone());
+        let report = move || {
+            store.add_evidence(&network, &Evidence::DoubleVote(votes));
+            Ok(Completion::Nothing)
+        };
+        self.tasks.push(spawn_blocking_task(&self.context, report).boxed());
     }
 
     pub(in crate::replica) fn block_peer(&mut self, peer: PeerKey, violation: Violation) {

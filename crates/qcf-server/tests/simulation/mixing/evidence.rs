@@ -1,14 +1,23 @@
-//! A server that signs an invalid proof is reported, and no other is.
+//! A server that signs an invalid proof or votes twice is reported with evidence, and no other is.
 
 use std::collections::BTreeSet;
 
-use qcf_protocol::{ServerIndex, mixing::ProofKind};
+use qcf_consensus::votes::DoubleVote;
+use qcf_protocol::{Digest, ServerIndex, VoteSubject, mixing::ProofKind, testing::TestNetwork};
 use qcf_server::{
     MixingFault,
-    replica::messages::{QueryResponse, RecoveryMessage, encode_message},
+    replica::{
+        Evidence,
+        messages::{QueryResponse, RecoveryMessage, encode_message},
+        verify_evidence,
+    },
 };
+use qcf_store::fault_injection::PowerLoss;
 use qcf_testing::{
-    byzantine::mixing::{DealerFault, FaultyDealer, decode_recovery_message},
+    byzantine::{
+        Equivocation,
+        mixing::{DealerFault, FaultyDealer, decode_recovery_message},
+    },
     cluster::{Cluster, Setup},
 };
 
@@ -27,6 +36,7 @@ fn the_signer_of_each_kind_of_invalid_proof_is_reported() {
             start_batches(cluster, 12).await;
             cluster.wait_for_deliveries(60_000).await;
             assert_eq!(list_faults(cluster), [(2, kind)].into(), "{fault:?}");
+            check_evidence(cluster, (2, kind));
         });
     }
 }
@@ -41,7 +51,50 @@ fn a_dealer_of_invalid_shares_is_reported_and_the_target_of_a_false_complaint_is
             cluster.add_attack(0, FaultyDealer::new(fault));
             cluster.get_send_terms().await;
             assert_eq!(list_faults(cluster), expected, "{fault:?}");
+            expected.into_iter().for_each(|fault| check_evidence(cluster, fault));
         });
+    }
+}
+
+#[test]
+fn a_server_that_votes_twice_is_reported_with_evidence_that_outlasts_a_restart_and_a_change() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.propose_change(None);
+        cluster.wait_until("epoch 1", 10_000, |it| it.get_status(0).epoch == 1).await;
+        cluster.add_attack(2, Equivocation);
+        let fault = (2, ProofKind::DoubleVote);
+        cluster.wait_until("the report", 30_000, |it| list_faults(it).contains(&fault)).await;
+        cluster.propose_change(None);
+        cluster.wait_until("epoch 2", 20_000, |it| it.get_status(0).epoch == 2).await;
+        cluster.attacks.clear();
+        cluster.restart_founders(PowerLoss::KeepAll).await;
+        cluster.wait_for_members().await;
+        assert_eq!(list_faults(cluster), [fault].into());
+        check_evidence(cluster, fault);
+    });
+}
+
+#[test]
+fn votes_that_an_honest_server_may_cast_together_prove_nothing() {
+    let test = TestNetwork::new(4, 1, 1);
+    let [first, second] = [1, 2].map(|byte| Digest([byte; 32]));
+    let notarize = |block| VoteSubject::Notarize { parent_view: 1, block };
+    let sign = |signer: usize, view, subject: VoteSubject| {
+        let message = subject.encode_message(test.network.get_id(), 0, view);
+        (subject, test.servers[signer].signing_key.sign(&message))
+    };
+    for (other_vote, expected) in [
+        (sign(0, 5, notarize(second)), true),
+        (sign(0, 5, notarize(first)), false),
+        (sign(0, 5, VoteSubject::Nullify), false),
+        (sign(0, 5, VoteSubject::Finalize { parent_view: 1, block: second }), false),
+        (sign(0, 6, notarize(second)), false),
+        (sign(1, 5, notarize(second)), false),
+    ] {
+        let votes =
+            DoubleVote { signer: 0, view: 5, votes: [sign(0, 5, notarize(first)), other_vote] };
+        let bytes = Evidence::DoubleVote(votes).encode(&test.network);
+        assert_eq!(verify_evidence(&test.network, &bytes).is_ok(), expected, "{other_vote:?}");
     }
 }
 
@@ -77,6 +130,30 @@ pub async fn start_batches(cluster: &mut Cluster, count: u64) {
         cluster.sends.push(send);
     }
     cluster.wait_for_acceptances(2000).await;
+}
+
+/// Checks that an honest member has a file that proves `fault` with the founding network file, and that
+/// a flipped bit makes it prove nothing.
+pub fn check_evidence(cluster: &Cluster, fault: (ServerIndex, ProofKind)) {
+    let read_file = |server| {
+        let (replica, mut file) = (cluster.get_replica(server)?, Vec::new());
+        while let (part, size) = replica.read_evidence(fault, file.len() as u64)?
+            && (file.len() as u64) < size
+        {
+            file.extend(part);
+        }
+        Some(file)
+    };
+    let file = cluster.list_honest_members().into_iter().find_map(read_file).expect("a file");
+    let verify = |bytes: &[u8]| {
+        verify_evidence(&cluster.keys.network, bytes).map(|verdict| (verdict.server, verdict.kind))
+    };
+    assert_eq!(verify(&file).unwrap(), fault);
+    for offset in (0..file.len()).step_by(file.len() / 40) {
+        let mut damaged = file.clone();
+        damaged[offset] ^= 1;
+        assert!(verify(&damaged).is_err(), "offset {offset} of {}", file.len());
+    }
 }
 
 /// Returns what any honest member reports.

@@ -1,7 +1,7 @@
 //! The servers accept envelopes, shuffle them and decrypt them.
 
 mod byzantine;
-mod evidence;
+pub mod evidence;
 mod faults;
 mod invalid_transactions;
 mod key_loss;

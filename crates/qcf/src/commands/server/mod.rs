@@ -6,6 +6,7 @@ mod export_network;
 mod init;
 mod mark_restored;
 mod run;
+mod verify_evidence;
 
 use std::path::PathBuf;
 
@@ -29,6 +30,8 @@ pub enum Command {
     MarkRestored(ConfigArguments),
     /// Run a server until SIGTERM or SIGINT
     Run(ConfigArguments),
+    /// Verify that a server has voted twice or signed an invalid proof (offline)
+    VerifyEvidence(verify_evidence::Arguments),
 }
 
 #[derive(Args)]
@@ -46,6 +49,7 @@ pub fn run(command: Command) -> CommandResult {
         Command::ExportBatch(arguments) => export_batch::run(arguments),
         Command::ExportNetwork(arguments) => export_network::run(arguments),
         Command::MarkRestored(arguments) => mark_restored::run(&arguments.config),
+        Command::VerifyEvidence(arguments) => verify_evidence::run(arguments),
         Command::Check(arguments) => check::run(&arguments),
     }
 }

@@ -369,7 +369,9 @@ fn check_keys(key_directory: &Path, network: &Network) -> CheckResult {
         ));
     }
     let has_run = keys.get_vote_directory().try_exists()?;
-    if roster.find_index(&identity).is_none() && (!has_run || keys.has_later_reshare(network.get_config())?) {
+    if roster.find_index(&identity).is_none()
+        && (!has_run || keys.has_later_reshare(network.get_config())?)
+    {
         let detail = format!("the identity key {identity} joins the roster only through a change");
         return Ok((CheckStatus::Warning, detail));
     }
