@@ -1,5 +1,7 @@
 # A key ceremony without a coordinator
 
+The ceremony now only founds a network. [master-reshare.md](master-reshare.md) has the reshare that replaced its other use.
+
 ## Problem
 Commonware's `feldman_desmedt` gives the dealer and the player, and leaves two things to its caller:
 every player must finalize with the same dealer logs, and messages need a private, authenticated

@@ -17,6 +17,16 @@ An attester cannot tell wrong plaintexts, because that takes 14 check shares. It
 
 Not blamed: a signed dealing whose proofs fail, which no block takes; a signed hop of another input; and signed bytes that do not decode.
 
+### Keeping the evidence
+
+The findings were later made into files that verify offline, and double votes were added.
+
+| Question | Options | Choice |
+|---|---|---|
+| A hop's signature names its key only by number, and a complaint needs the DKG's receivers | Sign the key's digest too, which changes the hop, the verifier and the vectors, and does not help complaints; or attach the certified control state | The state. One type serves hops and both kinds of dealing. |
+| One combiner sees an invalid share | Gossip the evidence, so that f + 1 report it; or let `qcf status` download and verify it | The download. It adds no peer message for liars to abuse, and a forged file names only its reporter. |
+| A race makes a file that does not verify, as after a repair of the key | Trust the finding; or verify before writing | Verify, once for each peer and kind |
+
 ## Export
 
 | Option | Problem |

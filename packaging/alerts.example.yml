@@ -121,7 +121,7 @@ groups:
       - alert: QcfInvalidProof
         expr: qcf_mixing_invalid_proofs_total > 0
         labels: { severity: page }
-        annotations: { summary: "A server has signed an invalid proof. mixing.faults in /status names it." }
+        annotations: { summary: "A server has voted twice or signed an invalid proof. mixing.faults in /status names it." }
 
       - alert: QcfHotMailbox
         expr: qcf_growth_hot_mailbox_count > 0
