@@ -34,7 +34,7 @@ for each member; with 4 parts it has 72 kB and needs 144; with 16 it has 48 kB a
 **The signing key receives.** An offline server of an existing roster has only two keys. Its identity key is never erased, so 27 seizures over any number of years would open an old sharing. Its signing key is erased at the next reshare that it attends.
 The price is multiplications in G2. The verifier's scalars are public, so it uses a table for each key.
 
-**A first attempt without proofs.** It is the same code with one round of one part, and needs all members. It keeps a routine reshare as cheap as the ceremony was, and rosters above 50 servers, whose proofs do not fit, no worse off. A liar can waste it, for one grace period.
+**A first attempt without proofs.** It is the same code with one round of one part, and needs all members. It keeps a routine reshare as cheap as the ceremony was, and rosters above 51 servers, whose proofs do not fit, no worse off. A liar can waste it, for one grace period.
 
 **Verification is off the vote path.** A dealing takes longer to verify than a view lasts. A failed Fiat-Shamir proof has no short witness, so f + 1 rejections remove it.
 

@@ -74,7 +74,7 @@ pub enum ReshareStage {
 }
 
 /// Returns whether the dealings from `current` to `member_count` servers are small enough with proofs.
-/// That holds between rosters of up to 50 servers.
+/// That holds between rosters of up to 51 servers.
 pub fn permits_proofs(current: &Roster, member_count: usize) -> bool {
     let size = create_reshare(Digest([0; 32]), member_count, true).get_dealing_size();
     size <= MAX_DEALING_SIZE && size * current.get_quorum() <= MAX_DEALINGS_SIZE

@@ -174,7 +174,7 @@ fn a_retry_replaces_a_reshare_whose_new_server_never_runs() {
         cluster.get_send_terms().await;
         cluster.propose_reshare(vec![4, 1, 2, 3]);
         cluster.run_for(8000).await;
-        assert_eq!(find_stage(cluster), Some(ReshareStage::Announcing(Default::default())));
+        assert_eq!(find_stage(cluster), Some(ReshareStage::Announcing((1..4).collect())));
         let first = Box::new(cluster.clients.change.clone().unwrap());
         start_reshare(cluster, vec![5, 1, 2, 3]).await;
         let start_ms = cluster.get_time_ms();

@@ -113,8 +113,8 @@ impl Fixture {
 }
 
 #[test]
-fn dealings_have_proofs_between_rosters_of_up_to_50_servers() {
-    for (server_count, expected) in [(50, true), (51, false)] {
+fn dealings_have_proofs_between_rosters_of_up_to_51_servers() {
+    for (server_count, expected) in [(51, true), (52, false)] {
         let test = TestNetwork::new(server_count, 1, 1);
         assert_eq!(permits_proofs(&test.network.get_config().roster, server_count), expected);
     }
