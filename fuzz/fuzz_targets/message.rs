@@ -76,7 +76,7 @@ fn check_response(response: Response) {
             MixingResponse::Revocations(checkpoint, suffix) => {
                 _ = RevocationList::default().join_suffix(&suffix, &checkpoint.header)
             }
-            MixingResponse::Report(_) => {}
+            MixingResponse::Report(_) | MixingResponse::Evidence { .. } => {}
             MixingResponse::Accepted(Acceptance { state, .. })
             | MixingResponse::Manifests(ManifestRange { state, .. }) => {
                 _ = state.verify(CHECKPOINT.clone())
