@@ -78,6 +78,7 @@ fn check_response(response: Response) {
             }
             MixingResponse::Report(_) | MixingResponse::Evidence { .. } => {}
             MixingResponse::Accepted(Acceptance { state, .. })
+            | MixingResponse::Uploaded(Acceptance { state, .. })
             | MixingResponse::Manifests(ManifestRange { state, .. }) => {
                 _ = state.verify(CHECKPOINT.clone())
             }

@@ -86,6 +86,12 @@ pub fn describe_status(
     }
 }
 
+const QUEUED_ACCEPTED_TEXT: &str = "A sync has sent it, and the servers have accepted it. They deliver it with no \
+    further step by you. Its receipt is not collected unless you ask, because that shows someone who watches \
+    your connection that you have written.";
+const QUEUED_UNCONFIRMED_TEXT: &str = "A sync has started to send it, and got no answer. Later syncs find out \
+    whether it has arrived, and send it again only if it has not.";
+
 /// Returns what `entry` means for the sender. Unlike [`describe_status`], it does not advise sending a
 /// refused note again that another entry holds, and it knows of a period's deletion.
 pub fn describe_entry(
@@ -106,6 +112,10 @@ pub fn describe_entry(
     let first_period = profile.read(|transaction| transaction.get_first_retained_period())?;
     if entry.status != SendStatus::Refused && entry.get_log().period < first_period {
         return Ok(PERIOD_DELETED_TEXT.into());
+    }
+    if profile.is_queued_send(&id)? {
+        let is_accepted = entry.status.is_accepted();
+        return Ok(if is_accepted { QUEUED_ACCEPTED_TEXT } else { QUEUED_UNCONFIRMED_TEXT }.into());
     }
     Ok(describe_status(&entry.status, profile.get_backup_status(&id)?, network))
 }

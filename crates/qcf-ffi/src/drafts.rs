@@ -162,7 +162,7 @@ impl TryFrom<Draft> for qcf_client::Draft {
     }
 }
 
-fn convert_draft((draft, is_sending): (qcf_client::Draft, bool)) -> Draft {
+pub(crate) fn convert_draft((draft, is_sending): (qcf_client::Draft, bool)) -> Draft {
     let recipient = match draft.recipient {
         qcf_client::Recipient::Address { address, is_named } => {
             Recipient::Address { address, is_named }

@@ -11,6 +11,7 @@ use crate::{
     convert::parse_id,
     error::{QcfError, Result},
     message::{Message, convert_messages},
+    queue::SyncUpload,
 };
 
 /// The result of a fetch or a sync.
@@ -36,6 +37,9 @@ pub struct FetchReport {
     /// `completeness.next_sync_ms`; no relay can defer the next call.
     #[uniffi(default = false)]
     pub is_deferred: bool,
+    /// Present for a sync.
+    #[uniffi(default = None)]
+    pub upload: Option<SyncUpload>,
 }
 
 /// Counts of records, which never decrease during a fetch.
@@ -105,6 +109,9 @@ impl Client {
 
     /// Like `fetch` for the own mailbox and the reply mailboxes that are due. Call it at each
     /// wake-up, and ask for the next one at `completeness.next_sync_ms`.
+    ///
+    /// It also makes one upload, which is a note of `queue_draft` or padding. Give it 10 s at least, and never
+    /// let the time of a sync depend on the queue or on when the last one returned.
     #[uniffi::method(default(time_budget_ms = None, listener = None, message_listener = None))]
     pub async fn sync(
         &self,
@@ -158,6 +165,7 @@ impl From<qcf_client::FetchReport> for FetchReport {
             key_status: report.key_status.map(Into::into),
             completeness: report.completeness.into(),
             bytes_received: report.traffic.bytes_received,
+            upload: report.upload.map(Into::into),
         }
     }
 }

@@ -12,6 +12,7 @@ mod drafts;
 mod error;
 mod fetch;
 mod message;
+mod queue;
 mod receipt;
 mod register;
 mod secret_undo;

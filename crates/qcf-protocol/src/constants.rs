@@ -67,6 +67,10 @@ pub const ALLOWANCE_BURST_S: u64 = 10;
 
 /// The padded size of every send and fetch request.
 pub const REQUEST_SIZE: usize = 384;
+/// The padded size of the upload of a sync. It holds the largest submission.
+pub const UPLOAD_SIZE: usize = 2432;
+/// The padded size of its response. It holds the acceptance of that submission in logs of 2^32 records.
+pub const UPLOAD_RESPONSE_SIZE: usize = 13 * 1024;
 /// The padded size of every registration request.
 pub const REGISTRATION_REQUEST_SIZE: usize = 4096;
 /// A registration request whose email does not fit that size is larger by this much.

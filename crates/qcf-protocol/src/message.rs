@@ -10,7 +10,7 @@ use crate::{
     codec::{check_size, to_malformed},
     constants::{
         CURSOR_ALIGNMENT, EMAIL_PADDING_SIZE, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, RECORD_SIZE,
-        REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE,
+        REGISTRATION_REQUEST_SIZE, REQUEST_SIZE, RESPONSE_SIZE, UPLOAD_RESPONSE_SIZE, UPLOAD_SIZE,
     },
     mixing::{MixingRequest, MixingResponse},
     registration::{RegistrationRequest, RegistrationResponse},
@@ -104,7 +104,10 @@ impl Request {
         match self {
             Self::Fresh(_, query) => query.0.is_empty(),
             Self::Mixing(request) => {
-                matches!(**request, MixingRequest::Terms(_) | MixingRequest::Submit(_))
+                matches!(
+                    **request,
+                    MixingRequest::Terms(_) | MixingRequest::Submit(_) | MixingRequest::Upload(_)
+                )
             }
             request => matches!(request, Self::Submit(_)),
         }
@@ -118,6 +121,9 @@ impl Request {
             Self::SubmitChange(_) => {
                 encode_padded(self, REGISTRATION_REQUEST_SIZE, REGISTRATION_REQUEST_SIZE)
             }
+            Self::Mixing(request) if matches!(**request, MixingRequest::Upload(_)) => {
+                encode_padded(self, UPLOAD_SIZE, UPLOAD_SIZE)
+            }
             _ => encode_padded(self, REQUEST_SIZE, REQUEST_SIZE),
         }
     }
@@ -130,7 +136,11 @@ impl Request {
 impl Response {
     /// Heads, receipts and rejections take [`RESPONSE_SIZE`] bytes.
     pub fn encode(&self) -> Vec<u8> {
-        encode_padded(self, RESPONSE_SIZE, CURSOR_ALIGNMENT as usize * RECORD_SIZE)
+        let base_size = match self {
+            Self::Mixing(it) if matches!(**it, MixingResponse::Uploaded(_)) => UPLOAD_RESPONSE_SIZE,
+            _ => RESPONSE_SIZE,
+        };
+        encode_padded(self, base_size, CURSOR_ALIGNMENT as usize * RECORD_SIZE)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

@@ -71,6 +71,7 @@ pub fn describe_warning(warning: &Warning) -> String {
         Mailbox::Own | Mailbox::NoticeArchive | Mailbox::Desk(_) => {
             "Messages to your address".to_owned()
         }
+        Mailbox::Random(_) => "Replies to your requests".to_owned(),
         Mailbox::Reply(id) => format!("Replies to your request {}", format_short_id(&id)),
     };
     let periods = match warning.periods.len() {

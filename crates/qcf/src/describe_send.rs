@@ -1,7 +1,9 @@
 //! What the command line and the local page say about a send.
 
+use crate::describe::format_short_id;
 use qcf_client::{
     Address, Client, Digest, Draft, Network, Profile, ProfileError, Recipient, SentNote,
+    SyncUpload,
     explanation::{SAVED_COPY_TEXT, describe_resend, find_hidden_characters},
 };
 
@@ -75,4 +77,20 @@ pub fn describe_input_doubts(
     sentences
         .extend(client.get_profile().measure_draft(draft).ok().and_then(|it| it.describe_cost()));
     (!sentences.is_empty()).then(|| sentences.join(" "))
+}
+
+/// Returns what a sync has done for the queue, in sentences. There is none if nothing was queued.
+pub fn describe_upload(upload: &SyncUpload) -> Vec<String> {
+    let accepted = upload.accepted_ids.iter().map(|id| {
+        format!("Sent a queued note, which the servers have accepted: {}.", format_short_id(id))
+    });
+    let rejected = upload.rejected_drafts.iter().map(|(id, error)| {
+        let id = format_short_id(id);
+        format!("The queued note {id} cannot be sent, and is a draft again: {error}.")
+    });
+    let waiting = upload.delay.map(|delay| match upload.queued_count {
+        1 => format!("1 queued note waits for a later sync: {delay}."),
+        count => format!("{count} queued notes wait for later syncs: {delay}."),
+    });
+    accepted.chain(rejected).chain(waiting).collect()
 }

@@ -64,8 +64,9 @@ def is_promised(message: ExpectedMessage, fetch: Command) -> bool:
     """Applies the table of `fresh` in docs/reading.md."""
     if message.record.saved_s >= fetch.start_s:
         return False
-    if fetch.get_option("--request"):
-        return message.request_id == fetch.output["request_id"]
+    if request_id := fetch.get_option("--request"):
+        # The output names no request for the random mailbox.
+        return message.request_id in (request_id, fetch.output["request_id"])
     read_request_ids = {request_id for request_id, _ in get_range_ends(fetch)}
     if fetch.name == "fetch" or message.request_id in {None, *read_request_ids}:
         return True

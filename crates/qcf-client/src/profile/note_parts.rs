@@ -123,6 +123,17 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Follows a mailbox whose subscription has got the key `new_mailbox`.
+    pub(crate) fn move_parts(
+        &self,
+        old_mailbox: Mailbox,
+        new_mailbox: Mailbox,
+    ) -> StorageResult<()> {
+        let mut parts =
+            self.list::<PendingPart>()?.into_iter().filter(|it| it.mailbox == old_mailbox);
+        parts.try_for_each(|part| self.put(&PendingPart { mailbox: new_mailbox, ..part }))
+    }
+
     /// Returns whether `part` is the last of its note, and the profile has each earlier one.
     fn is_complete(&self, part: &PendingPart) -> StorageResult<bool> {
         if !part.position.is_last() {

@@ -29,21 +29,29 @@ impl Entry for OpenRequest {
 impl Transaction<'_> {
     /// Starts to look for replies to a request that was created in `period`.
     pub(crate) fn open_request(&self, request: &OpenRequest, period: u32) -> StorageResult<()> {
-        if request.mailbox != Mailbox::Own {
-            self.put(&Subscription::new(request.mailbox, period))?;
+        if request.mailbox == Mailbox::Own || self.get::<Subscription>(&request.mailbox)?.is_some()
+        {
+            return self.put(request);
         }
-        self.put(request)
+        // That includes a request whose random mailbox has ended since it was selected.
+        let mailbox = Mailbox::Reply(request.id);
+        self.put(&Subscription::new(mailbox, period))?;
+        self.put(&OpenRequest { mailbox, ..request.clone() })
     }
 
     /// Stops looking for replies to request `id`, and erases the key that reads them.
     pub(crate) fn close_request(&self, id: &Digest) -> StorageResult<()> {
-        if self.get_polled_request(Mailbox::Reply(*id))?.is_some() {
+        let mailbox = self.get::<OpenRequest>(id)?.map(|request| request.mailbox);
+        if mailbox.is_some() {
             let thread_tag = get_thread_tag(&self.get_reply_thread_id(id)?);
             let mut replies = self.select_replies(|_, tag| *tag == thread_tag)?;
             replies.retain(|(_, request_id)| request_id == id);
             self.add_reply_tombstones(&replies)?;
         }
         self.delete::<OpenRequest>(id)?;
+        if let Some(Mailbox::Random(_)) = mailbox {
+            self.reveal_random_mailbox()?;
+        }
         self.delete::<SavedBackup>(id)?;
         self.erase_scans_of_request(id)?;
         self.delete_pending_backups(id)?;

@@ -67,9 +67,8 @@ impl Schema for ProfileSchema {
             // Only the upgrade from format version 3 reads these.
             "inbox" | "read_mark" | "unreported" => None,
             "outbox" | "draft" | "sent_draft" | "expired_draft" | "latest_record"
-            | "draft_tombstone" | "sent_request" | "restored_request" | "manifest_progress" => {
-                Some(BlockKind::PackedSent)
-            }
+            | "draft_tombstone" | "sent_request" | "restored_request" | "manifest_progress"
+            | "unconfirmed_upload" => Some(BlockKind::PackedSent),
             // Strangers decide the size of this table, and every fetch rewrites the other.
             "note_part" => Some(BlockKind::PackedSent),
             _ => Some(BlockKind::PackedState),

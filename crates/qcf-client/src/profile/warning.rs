@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{Digest, Schedule};
 
-use super::{Entry, Mailbox, Profile, StorageResult, Transaction, ids::find_by_prefix};
+use super::{
+    Entry, Mailbox, Profile, SentRequest, StorageResult, Transaction, ids::find_by_prefix,
+};
 use crate::{Error, InputError};
 
 /// Messages to `mailbox` in `periods`, if there were any, may never be delivered.
@@ -101,7 +103,13 @@ impl Transaction<'_> {
     /// Deletes the warnings that name one of `request_ids`.
     pub(crate) fn delete_warnings(&self, request_ids: &[Digest]) -> StorageResult<()> {
         for warning in self.list::<Warning>()? {
-            if matches!(warning.mailbox, Mailbox::Reply(id) if request_ids.contains(&id)) {
+            let is_named = match warning.mailbox {
+                Mailbox::Reply(id) => request_ids.contains(&id),
+                // It would show that the profile has written.
+                Mailbox::Random(_) => self.count::<SentRequest>()? == 0,
+                _ => false,
+            };
+            if is_named {
                 self.delete::<Warning>(&warning.get_id())?;
             }
         }

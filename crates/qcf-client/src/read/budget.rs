@@ -2,8 +2,7 @@
 
 use std::{io, time::Duration};
 
-use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 
 use super::{commit::Summary, plan::Selection, session::SessionResult};
 use crate::{Client, Error, FetchReport, Mailbox, Profile};
@@ -14,7 +13,7 @@ const FINAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const FINAL_READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a call has downloaded, whether or not it is stored.
-pub(super) type Downloads = Mutex<Option<SessionResult>>;
+pub(super) type Downloads = watch::Sender<Option<SessionResult>>;
 
 impl Client {
     /// Returns the report of `call`, or a stale one if the profile's lock or the disk keeps it beyond
@@ -48,8 +47,7 @@ impl Client {
         let completeness = completeness?;
         let first_mailbox = completeness.mailboxes.first().map_or(Mailbox::Own, |it| it.mailbox);
         let mut session = downloads
-            .lock()
-            .take()
+            .send_replace(None)
             .unwrap_or_else(|| SessionResult::new(Selection::All, first_mailbox));
         session.skipped_count += 1;
         Ok(FetchReport::new(session, Summary { messages: Vec::new(), completeness, guard: None }))

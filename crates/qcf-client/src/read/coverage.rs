@@ -93,7 +93,8 @@ impl Completeness {
         selection: Selection,
         are_downloads_fresh: bool,
     ) -> Freshness {
-        let needs_keys = !matches!(selection, Selection::One(Mailbox::Reply(_)));
+        let needs_keys =
+            !matches!(selection, Selection::One(Mailbox::Reply(_) | Mailbox::Random(_)));
         // A concurrent send, a renewal or a listing can add to what the call had planned.
         let is_missing = |status: &MailboxStatus| {
             status.state != MailboxState::Checked

@@ -26,12 +26,17 @@ pub(super) enum Postponement {
 pub(super) type FirstOperation = Result<Option<Operation>, Postponement>;
 
 impl Client {
-    /// Connects, unless `deadline` comes first.
-    pub(super) async fn connect_in_background(&self, deadline: Instant) -> FirstOperation {
+    /// Connects, unless `deadline` comes first. A sync that cannot be deferred takes this step too, so that
+    /// its connections start like those of any other.
+    pub(super) async fn connect_in_background(
+        &self,
+        is_deferrable: bool,
+        deadline: Instant,
+    ) -> FirstOperation {
         let operation = self.core.start_operation();
         match timeout_at(deadline, operation.check_deferral()).await {
-            Ok(Ok(Some(delay))) => Err(Postponement::Deferred(delay)),
-            Ok(Ok(None)) => Ok(Some(operation)),
+            Ok(Ok(Some(delay))) if is_deferrable => Err(Postponement::Deferred(delay)),
+            Ok(Ok(_)) => Ok(Some(operation)),
             Ok(Err(failure)) => Err(Postponement::Unreachable(failure)),
             Err(_) => match operation.describe_timeout("a checkpoint") {
                 failure if operation.has_seen_failure() => Err(Postponement::Unreachable(failure)),

@@ -117,6 +117,11 @@ impl Client {
     /// [`Completeness::get_next_sync_ms`](crate::Completeness::get_next_sync_ms) says when to call
     /// it again.
     ///
+    /// A profile without an address reads its [random mailbox](Mailbox::Random). Every sync also makes one
+    /// upload, which is a [queued note](Self::queue_draft) or padding, so it takes 3 s at least and needs a
+    /// time budget of about 10 s. A sync with a queued note can return later, so never let the time of the
+    /// next one depend on that, or on the queue.
+    ///
     /// It also collects the receipts that are due, as [`Self::resolve_outbox`] does.
     ///
     /// A congested relay can [defer](FetchReport::is_deferred) it by up to 10 minutes, but not twice in
@@ -160,19 +165,18 @@ impl Client {
         listing: Option<Listing>,
     ) -> Result<FetchReport, Error> {
         let deadline = options.start_time_budget();
-        let mut plan = self.plan_fetch(Selection::Due, options).await;
-        if let Ok(plan @ ReadPlan { is_deferrable: true, .. }) = &mut plan {
-            plan.first_operation =
-                self.connect_in_background(get_download_deadline(deadline)).await;
-        }
-        let is_postponed = plan.as_ref().is_ok_and(|plan| plan.first_operation.is_err());
-        let read = async {
-            Ok(self.read_mailboxes(plan?, deadline, options, downloads, listing, false).await?.0)
-        };
-        let time_budget = deadline.map(|time| time - Instant::now());
+        let (state, download_deadline) =
+            (self.prepare_sync().await?, get_download_deadline(deadline));
+        let mut plan = self.plan_fetch(Selection::Due, options).await?;
+        plan.first_operation =
+            self.connect_in_background(plan.is_deferrable, download_deadline).await;
+        let is_postponed = plan.first_operation.is_err();
+        let read = Box::pin(async {
+            Ok(self.read_mailboxes(plan, deadline, options, downloads, listing, false).await?.0)
+        });
         match is_postponed {
-            true => read.await,
-            false => self.collect_receipts_during(read, time_budget).await,
+            true => Ok(self.skip_upload(read.await?).await),
+            false => self.upload_during(read, state, download_deadline, downloads).await,
         }
     }
 
@@ -223,7 +227,7 @@ impl Client {
                 DownloadStep::Downloaded(count) => progress.downloaded_count += count,
             })
         });
-        let download = download.map(|end| *downloads.lock() = Some(end.result));
+        let download = download.map(|end| drop(downloads.send_replace(Some(end.result))));
         let process = async {
             let consumer = Consumer::Fetch { deadline, preview: preview.clone(), can_confirm };
             let mut pipeline = Pipeline::start(self, consumer, listing, receiver).await?;

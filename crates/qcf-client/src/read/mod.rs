@@ -25,11 +25,13 @@ mod pipeline;
 mod plan;
 mod poll_admission;
 mod preview;
+mod random_mailbox;
 mod report;
 mod reporting;
 mod schedule;
 mod session;
 mod subscription;
+mod sync;
 mod watch;
 
 pub(crate) use self::{

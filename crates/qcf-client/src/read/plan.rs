@@ -60,7 +60,9 @@ impl Selection {
         match self {
             Self::All | Self::Due => InputError::NoMailbox,
             Self::One(Mailbox::Own | Mailbox::NoticeArchive) => InputError::NotRegistered,
-            Self::One(Mailbox::Reply(_) | Mailbox::Desk(_)) => InputError::NotPolled,
+            Self::One(Mailbox::Reply(_) | Mailbox::Desk(_) | Mailbox::Random(_)) => {
+                InputError::NotPolled
+            }
         }
     }
 }
@@ -80,7 +82,7 @@ impl Client {
         let snapshot = self.profile.get_snapshot()?;
         self.profile.load_snapshot_network(&snapshot, &self.core)?;
         let rows = &*snapshot.rows;
-        // The replies to a named request arrive in the profile's own mailbox.
+        // The replies to a request may arrive in the own mailbox, or in the random one.
         if let Selection::One(mailbox) = selection
             && let Some(request) = rows.get_polled_request(mailbox)
         {
@@ -91,6 +93,10 @@ impl Client {
         let mut targets = Vec::new();
         for subscription in rows.list_subscriptions() {
             if selection.may_include(subscription.mailbox) {
+                // The random mailbox stands for the own one, unless the profile has got an address.
+                let is_first =
+                    rows.identity.is_none() && matches!(subscription.mailbox, Mailbox::Random(_));
+                let sync_time = sync_time.filter(|_| !is_first);
                 let due_time_ms = sync_time.and_then(|time| subscription.get_sync_time_ms(time));
                 let target = create_target(rows, &network, subscription, &mut rng);
                 targets.extend(target.map(|target| Target { due_time_ms, ..target }));
@@ -185,6 +191,10 @@ fn create_target(
                 MailboxSelector { is_for_desks: true, ..network.select_mailbox(address) };
             (selector, period, Some(window.start_ms))
         }
+        Mailbox::Random(prefix) => {
+            let start_time_ms = subscription.get_random_start_ms(network.get_schedule());
+            (prefix.to_selector(), u32::MAX, Some(start_time_ms))
+        }
         Mailbox::Reply(_) => {
             let request = rows.get_polled_request(mailbox)?;
             let capability = request.key.get_capability();
@@ -211,7 +221,11 @@ fn create_target(
     let downloaded_time_ms = (checked_end_ms.and(subscription.checked_time_ms))
         .map(|time_ms| time_ms.min(schedule.get_last_expiry_ms(first_period) / 1000 * 1000));
     let fetch_plan = FetchPlan {
-        periods: first_period..=last_period,
+        periods: first_period..=if subscription.is_unstarted() {
+            first_period
+        } else {
+            last_period
+        },
         cursors: subscription.cursors,
         start_time_ms: start_time_ms
             .filter(|time_ms| *time_ms > period_start_ms)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{commit::Summary, download::Downloaded, session::SessionResult};
 use crate::{
-    Completeness, KeyStatus, Mailbox, Message, OutboxEntry,
+    Completeness, KeyStatus, Mailbox, Message, OutboxEntry, SyncUpload,
     core::{Freshness, LogRange, TimeoutError, Traffic},
 };
 
@@ -28,6 +28,8 @@ pub struct FetchReport {
     pub messages: Vec<Message>,
     /// The sends whose answers a sync has collected, so that their status is final.
     pub finished_sends: Vec<OutboxEntry>,
+    /// Present for a sync, unless the disk has kept it beyond its time budget.
+    pub upload: Option<SyncUpload>,
     /// The state of the whole profile after this call.
     pub completeness: Completeness,
     /// From the first to the last period of the warnings in `completeness`.
@@ -85,6 +87,7 @@ impl FetchReport {
             reads,
             messages,
             finished_sends: Vec::new(),
+            upload: None,
             missed_periods: missed_periods.unwrap_or_default(),
             key_status: completeness.key_status,
             completeness,

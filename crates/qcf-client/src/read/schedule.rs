@@ -35,7 +35,9 @@ pub(super) fn draw_start_delays(
 /// is exponential, so the time of one read does not predict the next.
 pub(super) fn draw_due_delay(mailbox: Mailbox, rng: &mut impl Rng) -> Duration {
     let mean = match mailbox {
-        Mailbox::Own | Mailbox::NoticeArchive | Mailbox::Desk(_) => MEAN_OWN_DUE_DELAY,
+        Mailbox::Own | Mailbox::NoticeArchive | Mailbox::Desk(_) | Mailbox::Random(_) => {
+            MEAN_OWN_DUE_DELAY
+        }
         Mailbox::Reply(_) => MEAN_REPLY_DUE_DELAY,
     };
     loop {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{Digest, Schedule, VerifiedCheckpoint};
+use qcf_protocol::{Digest, Schedule, VerifiedCheckpoint, reply::MailboxPrefix};
 
 use super::{AgreedTime, desk::DORMANT_DUE_TIME_MS, schedule::MAX_DUE_DELAY};
 use crate::{
@@ -25,6 +25,9 @@ pub enum Mailbox {
     /// The desk mailbox of this period, in which the operators have listed the registered address. It
     /// takes the requests since then. From the next period on it is [`Self::Own`].
     Desk(u32),
+    /// The one that a profile without an address reads from its first sync on. The replies to its requests
+    /// to one recipient arrive there.
+    Random(MailboxPrefix),
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,7 +91,7 @@ impl Mailbox {
     /// Returns `None` unless this is a reply mailbox.
     pub fn get_request_id(self) -> Option<Digest> {
         match self {
-            Self::Own | Self::NoticeArchive | Self::Desk(_) => None,
+            Self::Own | Self::NoticeArchive | Self::Desk(_) | Self::Random(_) => None,
             Self::Reply(id) => Some(id),
         }
     }
@@ -125,7 +128,7 @@ impl Subscription {
         match self.mailbox {
             Mailbox::NoticeArchive => self.due_time_ms.is_some(),
             Mailbox::Desk(_) => self.due_time_ms == Some(DORMANT_DUE_TIME_MS),
-            Mailbox::Own | Mailbox::Reply(_) => false,
+            Mailbox::Own | Mailbox::Reply(_) | Mailbox::Random(_) => false,
         }
     }
 
@@ -235,7 +238,11 @@ impl SnapshotRows {
 fn order_subscriptions(mut subscriptions: Vec<Subscription>) -> Vec<Subscription> {
     subscriptions.retain(|subscription| !subscription.is_dormant());
     subscriptions.sort_by_key(|subscription| {
-        (subscription.mailbox != Mailbox::Own, subscription.checked_time_ms)
+        (
+            subscription.mailbox != Mailbox::Own,
+            !matches!(subscription.mailbox, Mailbox::Random(_)),
+            subscription.checked_time_ms,
+        )
     });
     subscriptions
 }
@@ -304,11 +311,15 @@ impl Transaction<'_> {
         schedule: &Schedule,
         end: Option<&DownloadEnd>,
     ) -> StorageResult<bool> {
-        let mut fresh_end = end.filter(|end| end.freshness == Freshness::Fresh);
+        // The download of a mailbox that has become the random one has stored nothing.
+        let is_moved =
+            self.get_polled_request(scope.mailbox)?.is_some_and(|it| it.mailbox != scope.mailbox);
+        let mut fresh_end = end.filter(|end| end.freshness == Freshness::Fresh && !is_moved);
         if let Some(mut subscription) = self.get::<Subscription>(&scope.mailbox)? {
             // A renewal during the download has added periods that it did not read.
             let is_renewed = scope.mailbox == Mailbox::Own
                 && self.get::<Identity>(&())?.is_some_and(|it| it.last_period > scope.last_period);
+            fresh_end = fresh_end.filter(|end| subscription.accept_guessed_period(schedule, end));
             fresh_end = fresh_end.filter(|end| {
                 end.logs.iter().all(|range| subscription.has_stored(range))
                     && !(is_renewed && schedule.get_period(end.get_time_ms()) > scope.last_period)
@@ -347,6 +358,7 @@ impl Transaction<'_> {
         }
         let requests = self.list_finished_requests()?;
         requests.iter().try_for_each(|request| self.close_request(&request.id))?;
+        self.release_random_mailbox()?;
         self.get_agreed_time()?.map_or(Ok(()), |time| self.erase_expired_notes(time.time_ms))
     }
 
@@ -368,7 +380,12 @@ impl Transaction<'_> {
                 (None, Mailbox::Desk(period)) => period.saturating_add(1),
                 (None, _) => u32::MAX,
             };
-            let periods = start..end.min(first_retained_period);
+            let mut periods = start..end.min(first_retained_period);
+            if let Mailbox::Random(_) = subscription.mailbox {
+                let reply_periods = self.find_reply_periods(subscription.mailbox, schedule)?;
+                periods =
+                    periods.start.max(reply_periods.start)..periods.end.min(reply_periods.end);
+            }
             self.add_warning(subscription.mailbox, WarningCause::Deleted, periods, schedule)?;
             if subscription.mailbox == Mailbox::Own
                 && let Some(archive) = self.get::<Subscription>(&Mailbox::NoticeArchive)?

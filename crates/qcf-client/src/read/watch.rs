@@ -164,7 +164,9 @@ impl Client {
             }
             pending_downloads.remove_committed();
             let mut plan = match self.plan_poll(watch, mailbox).await {
-                Ok(plan) if !plan.targets.is_empty() => plan,
+                Ok(plan) if plan.targets.first().is_some_and(|it| it.scope.mailbox == mailbox) => {
+                    plan
+                }
                 Ok(_) | Err(Error::Input(_)) => {
                     watch.poll_admission.lock().remove_mailbox(mailbox);
                     return Ok(mailbox);

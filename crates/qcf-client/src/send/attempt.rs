@@ -52,7 +52,7 @@ impl Transaction<'_> {
     }
 
     /// `id` is that of a draft or of its outbox entry.
-    pub(super) fn has_running_attempt(&self, id: &Digest) -> StorageResult<bool> {
+    pub(crate) fn has_running_attempt(&self, id: &Digest) -> StorageResult<bool> {
         let draft_id = self.get_sent_draft(id)?.map_or(*id, |sent| sent.draft.id);
         self.is_locked(&draft_id)
     }

@@ -77,7 +77,7 @@ impl Client {
             }
             let mut ids = self.profile.run_blocking(|it| it.list_missing_backups()).await?;
             let read_pending =
-                self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends()));
+                self.profile.run_blocking(|it| it.read(|it| it.list_pending_sends(false)));
             let mut awaited = read_pending.await?;
             awaited.retain(|send| match &send.status {
                 SendStatus::Accepted(pending) => pending.has_short_slot(),

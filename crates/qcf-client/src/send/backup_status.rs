@@ -8,7 +8,7 @@ use qcf_protocol::{
     reply::ReplyKey,
 };
 
-use super::{Draft, OutboxEntry, SendStatus, status::SendEvent};
+use super::{Draft, OutboxEntry, SendStatus, queue::QueuedNote, status::SendEvent};
 use crate::{
     Mailbox, Profile, ProfileError, ProfileErrorKind,
     codename::{AcceptedRequest, RestoredRequest, SavedBackup},
@@ -30,7 +30,7 @@ pub enum BackupStatus {
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct UnfinishedSends {
-    /// The drafts that a call of any process is sending, and that have no outbox entry yet.
+    /// The drafts that a call of any process is sending or that are queued, and that have no outbox entry yet.
     pub sending_draft_ids: Vec<Digest>,
     /// See [`Profile::list_unconfirmed_requests`].
     pub unconfirmed_entries: Vec<OutboxEntry>,
@@ -78,7 +78,9 @@ impl Profile {
         self.read(|transaction| {
             let mut sending_draft_ids = Vec::new();
             for Draft { id, .. } in transaction.list()? {
-                sending_draft_ids.extend(transaction.has_running_attempt(&id)?.then_some(id));
+                let is_queued = transaction.get::<QueuedNote>(&id)?.is_some();
+                sending_draft_ids
+                    .extend((is_queued || transaction.has_running_attempt(&id)?).then_some(id));
             }
             Ok(UnfinishedSends {
                 sending_draft_ids,
@@ -213,8 +215,10 @@ impl Transaction<'_> {
         &self,
         id: &Digest,
     ) -> StorageResult<Option<(BackupKey, ReplyKey, SentRequest)>> {
-        let (Some(OpenRequest { mailbox: Mailbox::Reply(_), key, .. }), Some(sent)) =
-            (self.get(id)?, self.get::<SentRequest>(id)?)
+        let (
+            Some(OpenRequest { mailbox: Mailbox::Reply(_) | Mailbox::Random(_), key, .. }),
+            Some(sent),
+        ) = (self.get(id)?, self.get::<SentRequest>(id)?)
         else {
             return Ok(None);
         };

@@ -90,7 +90,7 @@ impl Client {
             }
             match transaction.check_draft(&draft, options.allows_several_records)? {
                 Ok(checked) => {
-                    let backup_key = transaction.find_backup_key(&draft, &checked)?;
+                    let backup_key = transaction.find_backup_key(&checked)?;
                     Ok(Ok((checked, backup_key, transaction.start_sending(&self.profile, &draft)?)))
                 }
                 Err(error) => Ok(Err(error)),

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use qcf_protocol::Digest;
 use tokio::{
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, watch},
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
@@ -53,6 +53,8 @@ struct Round {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Caller {
     Outbox,
+    /// The only one that collects the receipts of queued notes.
+    AllReceipts,
     Watch,
     /// It asks for no manifest without a fresh checkpoint.
     Sync,
@@ -70,17 +72,29 @@ impl Client {
     /// Like [`Self::resolve_outbox`], without the list. Returns the cause if a request failed.
     pub async fn collect_receipts(&self) -> Result<Option<UnknownCause>, Error> {
         self.check_proxy().await?;
-        Ok(self.collect_due_receipts(None, Caller::Outbox).await?.1)
+        Ok(self.collect_due_receipts(None, Caller::Outbox, &Default::default(), ()).await?.1)
     }
 
-    /// Collects the due receipts while `read` runs, and adds them to its report.
-    pub(crate) async fn collect_receipts_during(
+    /// Like [`Self::collect_receipts`], and also for the notes that syncs have sent. That shows a watcher of
+    /// the connection that the user has written, so call it only if she has asked for it and has been told.
+    pub async fn collect_all_receipts(&self) -> Result<Option<UnknownCause>, Error> {
+        self.check_proxy().await?;
+        Ok(self.collect_due_receipts(None, Caller::AllReceipts, &Default::default(), ()).await?.1)
+    }
+
+    /// Collects the due receipts while `read` runs, and adds them to its report. It drops `guard` with its
+    /// last connection. On a slow link it first waits until `read_guards` has no receiver.
+    pub(crate) async fn collect_receipts_during<G>(
         &self,
         read: impl Future<Output = Result<FetchReport, Error>>,
         time_budget: Option<Duration>,
+        read_guards: &watch::Sender<()>,
+        guard: G,
     ) -> Result<FetchReport, Error> {
-        let (report, results) =
-            tokio::join!(read, self.collect_due_receipts(time_budget, Caller::Sync));
+        let (report, results) = tokio::join!(
+            read,
+            self.collect_due_receipts(time_budget, Caller::Sync, read_guards, guard)
+        );
         let mut report = report?;
         // An error must not discard the report's messages. The next call repeats the collection.
         report.finished_sends.extend(results.unwrap_or_default().0);
@@ -96,14 +110,17 @@ impl Client {
 
     /// Returns the entries that have become final, and the cause if a request failed. It stores all
     /// outcomes in one commit, whose cost grows with the profile, and then fails if a turn has failed.
-    async fn collect_due_receipts(
+    async fn collect_due_receipts<G>(
         &self,
         time_budget: Option<Duration>,
         caller: Caller,
+        read_guards: &watch::Sender<()>,
+        guard: G,
     ) -> Result<(Vec<OutboxEntry>, Option<UnknownCause>), Error> {
         let entries = self.profile.run_blocking(move |it| it.list_collectable_sends(caller));
         let time_budget = time_budget.unwrap_or(MAX_CALL_DURATION);
-        let round = self.run_turns(entries.await?, time_budget, caller).await?;
+        let round = self.run_turns(entries.await?, time_budget, caller, read_guards).await?;
+        drop(guard);
         let final_entries = self.store_events(round.events).await?;
         let mut failure = round.link_failure.map(UnknownCause::Timeout);
         for result in round.results {
@@ -143,7 +160,9 @@ impl Client {
                 let list = self.profile.run_blocking(|it| it.list_collectable_sends(Caller::Watch));
                 let mut entries = list.await.unwrap_or_default();
                 entries.retain(|entry| !retry_times.lock().contains_key(&entry.id));
-                let round = self.run_turns(entries, MAX_CALL_DURATION, Caller::Watch).await;
+                let round = self
+                    .run_turns(entries, MAX_CALL_DURATION, Caller::Watch, &Default::default())
+                    .await;
                 let is_ok = round.as_ref().is_ok_and(|it| it.results.iter().all(Result::is_ok));
                 let Round { results, events, .. } = round.unwrap_or_default();
                 for (id, result) in results.into_iter().flatten() {
@@ -177,6 +196,7 @@ impl Client {
         entries: Vec<PendingSend>,
         time_budget: Duration,
         caller: Caller,
+        read_guards: &watch::Sender<()>,
     ) -> Result<Round, Error> {
         if entries.is_empty() {
             return Ok(Round::default());
@@ -216,6 +236,10 @@ impl Client {
             };
             if caller == Caller::Sync {
                 let round_timeout = SYNC_COLLECTION_TIMEOUT + 2 * start.elapsed();
+                if is_link_slow {
+                    // Beside the read, each chunk of a manifest would miss its hedging delay.
+                    let _ = timeout_at(deadline, read_guards.closed()).await;
+                }
                 let other_count =
                     if is_link_slow { 0 } else { turns.len().min(connection_count) - 1 };
                 let timeout = round_timeout * round_count as u32
@@ -259,9 +283,9 @@ impl Transaction<'_> {
         Ok(entries.iter().filter_map(get_next_ms).min())
     }
 
-    fn list_collectable_sends(&self, caller: Caller) -> StorageResult<Vec<PendingSend>> {
+    pub(super) fn list_collectable_sends(&self, caller: Caller) -> StorageResult<Vec<PendingSend>> {
         let mut sends = Vec::new();
-        for send in self.list_pending_sends()? {
+        for send in self.list_pending_sends(caller == Caller::AllReceipts)? {
             // A watch leaves a receipt to the send that still waits for it.
             if caller != Caller::Watch || !self.has_running_attempt(&send.entry_id)? {
                 sends.push(send);

@@ -5,7 +5,7 @@ use qcf_protocol::{
     constants::SLOT_LIFETIME_MS,
     note::{EncodedNote, MAX_PART_COUNT, NoteField, PartLink},
     registration::{NamedSender, NoteTooLong},
-    reply::{ReplyCapability, ReplyKey, SessionKey},
+    reply::{MailboxPrefix, ReplyCapability, ReplyKey, SessionKey},
     thread::ThreadToken,
 };
 
@@ -18,6 +18,8 @@ use crate::{
 pub(super) struct CheckedDraft {
     target: Target,
     note: EncodedNote,
+    /// The profile's random mailbox, if the replies arrive there.
+    pub reply_mailbox: Option<MailboxPrefix>,
 }
 
 enum Target {
@@ -61,15 +63,26 @@ impl Transaction<'_> {
         draft: &Draft,
         allows_several_records: bool,
     ) -> StorageResult<Result<CheckedDraft, InputError>> {
-        Ok(self.check_recipient(&draft.recipient)?.and_then(|target| {
+        let target = self.check_recipient(&draft.recipient)?;
+        let reply_mailbox = match target.as_ref().ok().and_then(Target::get_anonymous_recipient) {
+            Some(recipient) => self.select_reply_mailbox(draft, recipient)?,
+            None => None,
+        };
+        Ok(target.and_then(|target| {
             let (kind, text) = (target.get_note_kind()?, &draft.note);
             let note = (kind.encode_text(text, MAX_PART_COUNT))
                 .map_err(|excess| InputError::from_excess(text, excess))?;
             if note.get_part_count() > 1 && !allows_several_records {
                 return Err(InputError::SeveralRecordsUnconfirmed(kind.measure_text(text)));
             }
-            Ok(CheckedDraft { target, note })
+            Ok(CheckedDraft { target, note, reply_mailbox })
         }))
+    }
+
+    /// Like [`CheckedDraft::get_anonymous_recipient`], without checking the note.
+    pub(super) fn find_anonymous_recipient(&self, draft: &Draft) -> StorageResult<Option<Address>> {
+        let target = self.check_recipient(&draft.recipient)?.ok();
+        Ok(target.and_then(|target| target.get_anonymous_recipient().cloned()))
     }
 
     fn check_recipient(&self, recipient: &Recipient) -> StorageResult<Result<Target, InputError>> {
@@ -101,8 +114,9 @@ impl CheckedDraft {
         }
     }
 
-    pub fn is_reply(&self) -> bool {
-        matches!(self.target, Target::Reply { .. })
+    /// Returns the recipient of an anonymous request or a follow-up.
+    pub fn get_anonymous_recipient(&self) -> Option<&Address> {
+        self.target.get_anonymous_recipient()
     }
 
     /// Returns the latest `end_ms` of a slot that can take the record, and the error of a later one.
@@ -138,12 +152,21 @@ impl CheckedDraft {
             earlier_submissions.push(submission);
             links.push(link);
         }
-        let sealed = self.target.create_last_part(last_builder, &self.note.encode_part(&links))?;
+        let last_builder = last_builder.with_reply_mailbox(self.reply_mailbox);
+        let sealed = self.target.create_last_part(&last_builder, &self.note.encode_part(&links))?;
         Ok(SealedDraft { earlier_submissions, ..sealed })
     }
 }
 
 impl Target {
+    fn get_anonymous_recipient(&self) -> Option<&Address> {
+        match self {
+            Self::Request { recipient, sender: None } => Some(recipient),
+            Self::FollowUp { request, .. } => Some(&request.address),
+            Self::Request { .. } | Self::Reply { .. } => None,
+        }
+    }
+
     fn get_note_kind(&self) -> Result<NoteKind, InputError> {
         Ok(match self {
             Self::Request { sender: Some(identity), .. } => {
@@ -221,7 +244,11 @@ impl SealedDraft {
         is_named: bool,
     ) -> Self {
         let id = submission.compute_id();
-        let mailbox = if is_named { Mailbox::Own } else { Mailbox::Reply(id) };
+        let mailbox = match key.get_capability().get_named_mailbox() {
+            _ if is_named => Mailbox::Own,
+            Some(prefix) => Mailbox::Random(prefix),
+            None => Mailbox::Reply(id),
+        };
         let sent_request = SentRequest { id, address: recipient.clone(), token };
         Self {
             submission,

@@ -22,7 +22,6 @@ use super::{
     attempt::SendAttempt,
     backup::BackupUpload,
     commit_padding::pad_commit,
-    outbox::RecordCount,
     path::{PreparedSend, prepare_envelope},
     status::SendEvent,
     submission::SendContent,
@@ -244,13 +243,7 @@ impl<'a> Delivery<'a> {
         start_sender: oneshot::Sender<()>,
     ) -> Result<(Digest, Option<(BackupKey, RequestBackup)>), Error> {
         let PreparedSend { sealed_draft, pending, .. } = prepared;
-        let entry = OutboxEntry {
-            submission: sealed_draft.submission.clone(),
-            address: self.report.address.clone(),
-            session_key: sealed_draft.session_key.clone(),
-            status: prepared.to_status(),
-            is_resubmitted: false,
-        };
+        let entry = prepared.create_entry(self.report.address.clone());
         let (id, log) = (entry.get_id(), entry.get_log());
         let (network, request) = (self.client.core.get_network(), sealed_draft.request.clone());
         let (has_backup, record_count) = (pending.has_backup(), self.report.record_count);
@@ -259,17 +252,10 @@ impl<'a> Delivery<'a> {
                 if start_sender.send(()).is_err() {
                     return Err(io::Error::from(io::ErrorKind::Interrupted).into());
                 }
-                if let Err(error) = transaction.attach_draft(draft, id)? {
+                if let Err(error) =
+                    transaction.store_entry(draft, &entry, &request, record_count, &network)?
+                {
                     return Ok(Err(error));
-                }
-                transaction.store_network(&network)?;
-                if let Some((request, sent_request)) = &request {
-                    transaction.put(sent_request)?;
-                    transaction.open_request(request, log.period)?;
-                }
-                transaction.put_outbox_entry(&entry)?;
-                if record_count > 1 {
-                    transaction.put(&RecordCount { id, count: record_count as u8 })?;
                 }
                 let backup = transaction.find_missing_backup(&id, backup_note, &network)?;
                 Ok(Ok(backup.filter(|_| !has_backup)))

@@ -5,7 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::Digest;
 
-use super::{OutboxEntry, SendStatus, attempt::SendAttempt, editing::WaitingSend};
+use super::{
+    OutboxEntry, SendStatus, attempt::SendAttempt, editing::WaitingSend, queue::QueuedNote,
+};
 use crate::{
     InputError, Profile, ProfileError,
     profile::{Entry, OpenRequest, StorageResult, Transaction},
@@ -155,7 +157,7 @@ impl Profile {
     pub fn save_draft(&self, draft: &Draft) -> Result<DraftStatus, ProfileError> {
         self.write(|transaction| match transaction.get_draft_status(&draft.id)? {
             None | Some(DraftStatus::Unsent(_)) => {
-                transaction.put(draft).map(|()| DraftStatus::Unsent(draft.clone()))
+                transaction.store_edit(draft).map(|()| DraftStatus::Unsent(draft.clone()))
             }
             Some(status) => Ok(status),
         })
@@ -243,10 +245,22 @@ impl Transaction<'_> {
         draft: &Draft,
     ) -> StorageResult<SendAttempt> {
         self.delete_unsent_copies(draft)?;
-        self.delete::<WaitingSend>(&draft.id)?;
         self.put(draft)?;
-        self.put(&StartedSend(draft.id))?;
+        self.mark_send_started(draft.id)?;
         self.start_attempt(profile, draft.id)
+    }
+
+    /// Takes the draft out of the queue. It counts as failed whenever no call is sending it.
+    pub(super) fn mark_send_started(&self, draft_id: Digest) -> StorageResult<()> {
+        self.delete::<WaitingSend>(&draft_id)?;
+        self.delete::<QueuedNote>(&draft_id)?;
+        self.put(&StartedSend(draft_id))
+    }
+
+    /// Forgets that a send of the draft has started.
+    pub(super) fn clear_send_marks(&self, draft_id: &Digest) -> StorageResult<()> {
+        self.delete::<WaitingSend>(draft_id)?;
+        self.delete::<StartedSend>(draft_id).map(drop)
     }
 
     /// Moves `draft` to the outbox entry `record_id`, unless it was deleted or sent meanwhile.
@@ -338,8 +352,8 @@ impl Transaction<'_> {
 
     pub(super) fn replace_draft_with_tombstone(&self, draft_id: Digest) -> StorageResult<()> {
         self.delete::<Draft>(&draft_id)?;
-        self.delete::<StartedSend>(&draft_id)?;
-        self.delete::<WaitingSend>(&draft_id)?;
+        self.clear_send_marks(&draft_id)?;
+        self.delete::<QueuedNote>(&draft_id)?;
         self.delete::<LatestRecord>(&draft_id)?;
         self.put(&Tombstone(draft_id))
     }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::Digest;
 
-use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft};
+use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft, queue::QueuedNote};
 use crate::{
     Error, InputError, Profile, ProfileError, ProfileErrorKind,
     profile::{Entry, StorageResult, Transaction},
@@ -98,7 +98,7 @@ impl Profile {
     }
 
     /// Returns a handle whose writes fail at once if another call has the lock.
-    pub(super) fn without_lock_wait(&self) -> Self {
+    pub(crate) fn without_lock_wait(&self) -> Self {
         self.with_lock_cancellation().0
     }
 
@@ -125,7 +125,7 @@ impl Transaction<'_> {
         expected_version: Option<Digest>,
     ) -> StorageResult<Option<DraftConflict>> {
         let Some(mut conflict) = self.find_conflict(draft, expected_version)? else {
-            return self.put(draft).map(|()| None);
+            return self.store_edit(draft).map(|()| None);
         };
         let has_new_text = match (&conflict.cause, expected_version) {
             // Another address alone must not restore a deleted note.
@@ -148,7 +148,9 @@ impl Transaction<'_> {
         expected_version: Option<Digest>,
     ) -> StorageResult<()> {
         match self.save_edit(draft, expected_version)? {
-            None => self.put(&WaitingSend(draft.id)),
+            None => {
+                self.delete::<QueuedNote>(&draft.id).and_then(|_| self.put(&WaitingSend(draft.id)))
+            }
             Some(_) => Ok(()),
         }
     }

@@ -21,9 +21,12 @@ mod path;
 mod preparation;
 mod privacy;
 mod progress;
+mod queue;
 mod records;
 mod status;
 mod submission;
+mod sync_store;
+mod sync_upload;
 mod turn;
 
 use std::future::pending;
@@ -44,10 +47,15 @@ pub use self::{
     path::MAX_SHORT_SLOT_S,
     privacy::PrivacyWarning,
     progress::{SendOptions, SendProgress},
+    queue::{QueueReport, SyncDifference},
     records::{Note, RecordBuilder},
     status::{PendingReceipt, SendStatus},
+    sync_upload::{QueueDelay, SyncUpload},
 };
-pub(crate) use self::{drafts::SentDraft, note_size::format_characters};
+pub(crate) use self::{
+    drafts::SentDraft, note_size::format_characters, sync_store::SyncState,
+    sync_upload::DownloadGuards,
+};
 use crate::{
     Client, Error,
     core::{Outcome, Traffic},
@@ -97,7 +105,8 @@ pub struct SendReport {
 
 impl Client {
     /// Sends an anonymous request, and waits for its receipt: about 12 minutes at the default slot
-    /// length. It needs no registration, and replies arrive in [`Mailbox::Reply`](crate::Mailbox).
+    /// length. It needs no registration, and replies arrive in [`Mailbox::Random`](crate::Mailbox)
+    /// or [`Mailbox::Reply`](crate::Mailbox).
     pub async fn send(&self, recipient: &Address, note: &Note) -> Result<SendReport, Error> {
         self.send_draft(&create_request_draft(recipient, note, false)).await
     }

@@ -7,10 +7,11 @@ use qcf_protocol::{
 };
 
 use super::{
-    SendStatus, backup_status::PendingBackup, log_search::OutcomeSearch, status::SendEvent,
+    Draft, SendStatus, backup_status::PendingBackup, log_search::OutcomeSearch, queue::QueuedSend,
+    status::SendEvent,
 };
 use crate::{
-    Client, Profile, ProfileError,
+    Client, InputError, Profile, ProfileError,
     codename::{AcceptedRequest, RestoredRequest, SavedBackup},
     profile::{Entry, OpenRequest, SentRequest, StorageResult, Transaction},
 };
@@ -43,9 +44,9 @@ struct PendingId(Digest);
 
 /// The number of records of the note of entry `id`. A note of one record has no such row.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct RecordCount {
-    pub id: Digest,
-    pub count: u8,
+struct RecordCount {
+    id: Digest,
+    count: u8,
 }
 
 /// What earlier calls have downloaded of the manifests of the pending record `id`.
@@ -210,25 +211,59 @@ impl Client {
     /// false, and changes nothing, if another call may have uploaded it or has resolved it: a note that
     /// was shown as refused must not leave without the user's command.
     pub(super) async fn revert_to_draft(&self, id: Digest) -> Result<bool, ProfileError> {
-        let revert_entry = move |transaction: &Transaction| {
-            let (Some(entry), Some(sent)) =
-                (transaction.get::<OutboxEntry>(&id)?, transaction.get_sent_draft(&id)?)
-            else {
-                return Ok(false);
-            };
-            if entry.is_resubmitted || entry.status.is_resolved() {
-                return Ok(false);
-            }
-            transaction.delete_outbox_entry(&id)?;
-            transaction.detach_draft(&sent.draft).map(|()| true)
-        };
+        let revert_entry = move |it: &Transaction| Ok(it.revert_entry(&id)?.is_some());
         self.profile.run_blocking(move |profile| profile.write(revert_entry)).await
     }
 }
 
 impl Transaction<'_> {
+    /// Moves `draft` to the new `entry`, and opens its `request`. Fails if it was deleted or sent meanwhile.
+    pub(super) fn store_entry(
+        &self,
+        draft: Draft,
+        entry: &OutboxEntry,
+        request: &Option<(OpenRequest, SentRequest)>,
+        record_count: usize,
+        network: &Network,
+    ) -> StorageResult<Result<(), InputError>> {
+        let id = entry.get_id();
+        if let Err(error) = self.attach_draft(draft, id)? {
+            return Ok(Err(error));
+        }
+        self.store_network(network)?;
+        if let Some((request, sent_request)) = request {
+            self.put(sent_request)?;
+            self.open_request(request, entry.get_log().period)?;
+        }
+        if record_count > 1 {
+            self.put(&RecordCount { id, count: record_count as u8 })?;
+        }
+        self.put_outbox_entry(entry).map(Ok)
+    }
+
+    /// Undoes [`Self::store_entry`] for records that will never appear, and returns the id of their draft.
+    /// Changes nothing if another call may have uploaded entry `id`, or has resolved it.
+    pub(super) fn revert_entry(&self, id: &Digest) -> StorageResult<Option<Digest>> {
+        let (Some(entry), Some(sent)) = (self.get::<OutboxEntry>(id)?, self.get_sent_draft(id)?)
+        else {
+            return Ok(None);
+        };
+        if entry.is_resubmitted || entry.status.is_resolved() {
+            return Ok(None);
+        }
+        // Its recipient has not learned the mailbox that it names.
+        self.delete::<OpenRequest>(id)?;
+        self.release_random_mailbox()?;
+        self.delete_outbox_entry(id)?;
+        self.detach_draft(&sent.draft).map(|()| Some(sent.draft.id))
+    }
+
     /// Returns the entry if `event` is one of its status, unless it has been deleted.
-    fn apply_event(&self, id: &Digest, event: SendEvent) -> StorageResult<Option<OutboxEntry>> {
+    pub(super) fn apply_event(
+        &self,
+        id: &Digest,
+        event: SendEvent,
+    ) -> StorageResult<Option<OutboxEntry>> {
         match event {
             SendEvent::BackupSaved if self.get::<OpenRequest>(id)?.is_some() => {
                 self.put(&SavedBackup(*id)).map(|()| None)
@@ -287,6 +322,7 @@ impl Transaction<'_> {
     /// Deletes the rows that the entry or the backup `id` has while it awaits its receipt.
     pub(super) fn delete_collection(&self, id: &Digest) -> StorageResult<()> {
         self.delete::<PendingId>(id)?;
+        self.delete::<QueuedSend>(id)?;
         self.delete::<OverdueRequests>(id)?;
         self.delete::<StoredProgress>(id).map(drop)
     }
@@ -304,11 +340,20 @@ impl Transaction<'_> {
         Ok(self.list()?.iter().map(OutboxEntry::get_id).chain(restored_ids).collect())
     }
 
-    /// Returns the outbox entries and the backups that await a receipt.
-    pub(super) fn list_pending_sends(&self) -> StorageResult<Vec<PendingSend>> {
+    /// Returns the outbox entries and the backups that await a receipt. Those of queued notes need
+    /// `includes_queued` and an acceptance, since only a sync resolves their uploads.
+    pub(super) fn list_pending_sends(
+        &self,
+        includes_queued: bool,
+    ) -> StorageResult<Vec<PendingSend>> {
         let mut sends = Vec::new();
         for PendingId(id) in self.list()? {
+            let is_queued = self.get::<QueuedSend>(&id)?.is_some();
+            if is_queued && !includes_queued {
+                continue;
+            }
             let status = self.get::<OutboxEntry>(&id)?.map(|entry| entry.status);
+            let status = status.filter(|status| !is_queued || status.is_accepted());
             sends.extend(status.map(|status| PendingSend { id, entry_id: id, status }));
         }
         for PendingBackup { id, request_id, status } in self.list()? {

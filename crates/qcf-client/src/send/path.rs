@@ -14,17 +14,17 @@ use qcf_protocol::{
 use tokio::time::Instant;
 
 use super::{
-    PrivacyWarning, RecordBuilder, SendOptions, SendProgress, SendStatus,
+    OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress, SendStatus,
     commit_padding::get_commit_interval,
     content::SealedDraft,
     status::{PendingReceipt, SendEvent, ServerState},
     submission::SendContent,
 };
 use crate::{
-    Client, InputError,
+    Address, Client, InputError,
     core::{
         Core, FreshCheckpoint, OfferError, Operation, Outcome, Refusal, Resolution, SendFailure,
-        SharedManifests, SubmissionShape, Traffic, UploadError, draw_first_collection_ms,
+        SharedManifests, SubmissionPlan, Traffic, UploadError, draw_first_collection_ms,
     },
 };
 
@@ -71,10 +71,9 @@ pub(super) async fn prepare_envelope(
 ) -> Result<Result<PreparedSend, Refusal>, InputError> {
     options.report_progress(SendProgress::Connecting);
     let slot_limit = content.get_slot_limit(&operation.get_network());
-    let (slot_count, has_backup) = (content.get_slot_count(), content.has_note_backup());
     let mut pool = std::mem::take(&mut *client.prepared_work.lock().await);
     let plan = operation.plan_submission(
-        SubmissionShape { slot_count, record_count: slot_count + usize::from(has_backup) },
+        content.get_shape(),
         slot_limit.as_ref().map_or(u64::MAX, |limit| limit.0),
         &mut pool,
         |slot| get_commit_interval(slot.start_ms..slot.end_ms),
@@ -85,6 +84,16 @@ pub(super) async fn prepare_envelope(
         (Err(Refusal::NoOffer(OfferError::TooLate { .. })), Some((_, error))) => return Err(error),
         (Err(refusal), _) => return Ok(Err(refusal)),
     };
+    seal_content(client, plan, content).map(Ok)
+}
+
+/// Creates the records of `content` for the slots of `plan`, and seals them in their envelopes.
+pub(super) fn seal_content(
+    client: &Client,
+    plan: SubmissionPlan,
+    content: SendContent<'_>,
+) -> Result<PreparedSend, InputError> {
+    let (slot_count, has_backup) = (content.get_slot_count(), content.has_note_backup());
     // The time to create a record differs between requests and replies.
     let padding_start = Instant::now();
     let (network, slots) = (plan.get_checkpoint().get_network(), plan.list_slots());
@@ -101,13 +110,13 @@ pub(super) async fn prepare_envelope(
         slot.start_ms..slot.end_ms,
         &mut client.core.create_schedule_rng(),
     );
-    Ok(Ok(PreparedSend {
+    Ok(PreparedSend {
         checkpoint,
         sealed_draft,
         pending: create_pending_receipt(&sent, has_backup, due_ms),
         privacy_warning: slots.iter().find_map(PrivacyWarning::from_mixing_slot),
         padding_start,
-    }))
+    })
 }
 
 impl Collected {
@@ -124,6 +133,17 @@ impl Collected {
 }
 
 impl PreparedSend {
+    /// Returns the entry that is stored before the upload. `address` is that of the recipient.
+    pub fn create_entry(&self, address: Option<Address>) -> OutboxEntry {
+        OutboxEntry {
+            submission: self.sealed_draft.submission.clone(),
+            address,
+            session_key: self.sealed_draft.session_key.clone(),
+            status: self.to_status(),
+            is_resubmitted: false,
+        }
+    }
+
     /// Returns the status with which the envelope is stored before its upload.
     pub fn to_status(&self) -> SendStatus {
         SendStatus::Uploading(Box::new(self.pending.clone()))
@@ -140,7 +160,12 @@ impl PendingReceipt {
         let cause = SendFailure::Undecodable;
         let sent = self.load_submission().ok_or(UploadError { was_sent: true, cause })?;
         let accepted = Box::pin(operation.submit_envelopes(&sent, deadline)).await?;
-        Ok(create_pending_receipt(&accepted, self.state.has_backup, self.due_ms))
+        Ok(self.with_submission(&accepted))
+    }
+
+    /// `sent` is this receipt's submission, with an acceptance that it lacked.
+    pub(super) fn with_submission(&self, sent: &SentSubmission) -> Self {
+        create_pending_receipt(sent, self.state.has_backup, self.due_ms)
     }
 
     /// Asks once, and drops `guard` with the connection. `time_ms` is an agreed time that has passed.
@@ -206,7 +231,7 @@ impl PendingReceipt {
     }
 
     /// Returns `None` for bytes that this release did not write.
-    fn load_submission(&self) -> Option<SentSubmission> {
+    pub(super) fn load_submission(&self) -> Option<SentSubmission> {
         borsh::from_slice(&self.state.submission).ok()
     }
 }

@@ -10,7 +10,7 @@ use qcf_protocol::{
     mixing::MixingSlot,
     note::{EncodedNote, NoteField},
     registration::NamedSender,
-    reply::{ReplyCapability, ReplyKey, SessionKey},
+    reply::{MailboxPrefix, ReplyCapability, ReplyKey, SessionKey},
     thread::{ReplyTag, ThreadToken},
 };
 use zeroize::Zeroizing;
@@ -59,12 +59,24 @@ pub struct RecordBuilder<'a> {
     expiry_s: u32,
     /// The agreed time by which the slot's records are saved, unless there is an outage.
     release_deadline_ms: u64,
+    reply_mailbox: Option<MailboxPrefix>,
 }
 
 impl<'a> RecordBuilder<'a> {
     pub fn new(network: &'a Network, slot: &MixingSlot) -> Self {
         let release_deadline_ms = slot.end_ms + SLOT_LIFETIME_MS;
-        Self { network, period: slot.period, expiry_s: slot.expiry_s, release_deadline_ms }
+        Self {
+            network,
+            period: slot.period,
+            expiry_s: slot.expiry_s,
+            release_deadline_ms,
+            reply_mailbox: None,
+        }
+    }
+
+    /// Makes its anonymous requests name `reply_mailbox` for their replies.
+    pub(super) fn with_reply_mailbox(self, reply_mailbox: Option<MailboxPrefix>) -> Self {
+        Self { reply_mailbox, ..self }
     }
 
     /// Encrypts an anonymous request. The key reads its replies.
@@ -160,11 +172,15 @@ impl<'a> RecordBuilder<'a> {
         plaintext: &Plaintext,
     ) -> (Submission, ReplyKey) {
         let log = self.network.select_request_log(self.period, recipient);
+        let plaintext = &plaintext.clone().with_reply_mailbox(self.reply_mailbox);
         let (record, secret) =
             Record::encrypt(self.network, recipient, log, self.expiry_s, ephemeral, plaintext);
         (
             Submission { log, record, work: None },
-            ReplyKey::new(ReplyCapability::new(&record, &secret), ephemeral),
+            ReplyKey::new(
+                ReplyCapability::new(&record, &secret).with_mailbox(self.reply_mailbox),
+                ephemeral,
+            ),
         )
     }
 

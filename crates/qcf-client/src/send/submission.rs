@@ -6,11 +6,12 @@ use qcf_protocol::{
 };
 
 use super::{
-    Draft, RecordBuilder,
+    RecordBuilder,
     content::{CheckedDraft, SealedDraft},
 };
 use crate::{
     InputError,
+    core::SubmissionShape,
     profile::{StorageResult, Transaction},
 };
 
@@ -29,6 +30,14 @@ impl<'a> SendContent<'a> {
         match self {
             Self::Note(draft, _) => draft.get_record_count(),
             Self::Backup(..) => 1,
+        }
+    }
+
+    pub fn get_shape(self) -> SubmissionShape {
+        let slot_count = self.get_slot_count();
+        SubmissionShape {
+            slot_count,
+            record_count: slot_count + usize::from(self.has_note_backup()),
         }
     }
 
@@ -80,16 +89,12 @@ impl<'a> SendContent<'a> {
 }
 
 impl Transaction<'_> {
-    /// Returns the key of the backup of `draft`. Only an anonymous request or a follow-up has one.
+    /// Returns the key of the backup of `checked_draft`. Only an anonymous request or a follow-up has one.
     pub(super) fn find_backup_key(
         &self,
-        draft: &Draft,
         checked_draft: &CheckedDraft,
     ) -> StorageResult<Option<BackupKey>> {
-        match checked_draft
-            .get_recipient()
-            .filter(|_| !checked_draft.is_reply() && !draft.is_named())
-        {
+        match checked_draft.get_anonymous_recipient() {
             Some(recipient) => self.derive_backup_key(recipient),
             None => Ok(None),
         }

@@ -23,6 +23,7 @@ mod page_queue;
 mod pair;
 mod pipeline;
 mod privacy;
+mod queue;
 mod replies;
 mod restore;
 mod schedule;

@@ -147,16 +147,20 @@ async fn sync_reads_the_own_mailbox_each_time_and_a_reply_mailbox_when_it_is_due
 async fn sync_of_an_unregistered_source_learns_the_time_from_the_servers() {
     let pair = Pair::new();
     let source = User::new(&pair.simulation);
-    let result = source.sync(&FetchOptions::default()).await;
+    let result = source.fetch(&FetchOptions::default()).await;
     assert!(matches!(result, Err(Error::Input(InputError::NoMailbox))));
-    let id = source.send_saved(&get_bob(), "request").await.id.unwrap();
     assert_eq!(sync_fresh(&source).await.reads.len(), 1);
+    // The first recipient takes the random mailbox, so the second gets one that is read when it is due.
+    let _ = source.send_saved(&get_ada(), "request").await;
+    let id = source.send_saved(&get_bob(), "request").await.id.unwrap();
+    assert_eq!(sync_fresh(&source).await.reads.len(), 2);
     pair.bob.fetch_fresh().await;
     pair.send_reply(&id, "answer").await;
 
     let report = sync_fresh(&source).await;
-    assert!(report.reads.is_empty());
-    pair.simulation.advance_time(report.completeness.get_next_sync_ms().unwrap() - report.time_ms);
+    assert!(report.reads.len() == 1 && report.messages.is_empty());
+    let due_time_ms = report.completeness.mailboxes[1].due_time_ms.unwrap();
+    pair.simulation.advance_time(due_time_ms - report.time_ms);
     assert_eq!(list_notes(&sync_fresh(&source).await), ["answer"]);
     pair.simulation.set_all(Behavior::Offline);
     assert!(matches!(source.sync(&FetchOptions::default()).await, Err(Error::Timeout(_))));

@@ -72,6 +72,10 @@ impl Call {
         matches!(self.get_mixing_request(), Some(MixingRequest::Submit(_)))
     }
 
+    pub fn is_sync_upload(&self) -> bool {
+        matches!(self.get_mixing_request(), Some(MixingRequest::Upload(_)))
+    }
+
     pub fn is_collection(&self) -> bool {
         matches!(self.get_mixing_request(), Some(MixingRequest::FindManifests { .. }))
     }
@@ -122,6 +126,10 @@ impl State {
             }
             MixingRequest::Submit(submission) => {
                 self.accept(submission).map(MixingResponse::Accepted)
+            }
+            MixingRequest::Upload(submission) => {
+                let padding = EnvelopeSubmission { beacon_number: 0, envelopes: Vec::new() };
+                self.accept(submission.as_ref().unwrap_or(&padding)).map(MixingResponse::Uploaded)
             }
             MixingRequest::Report(_)
             | MixingRequest::Evidence { .. }

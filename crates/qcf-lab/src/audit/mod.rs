@@ -13,6 +13,7 @@ mod registration;
 mod report;
 mod rows;
 mod seizure;
+mod syncs;
 mod tap;
 mod traffic;
 mod volume;
@@ -51,6 +52,7 @@ pub struct AuditOptions {
     pub crafted_pair_count: usize,
     pub crafted_record_count: usize,
     pub observer_pair_count: usize,
+    pub sync_pair_count: usize,
     pub base_port: Option<u16>,
 }
 
@@ -118,6 +120,13 @@ async fn run_experiments(
         run_variant(&real, &phones, options.registration_pair_count, report_progress).await?;
     let (mut controls, _) =
         run_variant(&leaky, &phones, MIN_CONTROL_PAIR_COUNT, report_progress).await?;
+    report_progress("Recording syncs");
+    results.0.extend(
+        Experiment { pair_count: options.sync_pair_count, ..real.clone() }.observe_syncs()?.0,
+    );
+    controls
+        .0
+        .extend(Experiment { pair_count: MIN_CONTROL_PAIR_COUNT, ..leaky }.observe_syncs()?.0);
     report_progress("Recording fetches of crafted records");
     let crafted = Experiment { pair_count: options.crafted_pair_count, ..real };
     let [result, control] = crafted.observe_crafted_records(options.crafted_record_count).await?;

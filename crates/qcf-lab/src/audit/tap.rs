@@ -228,10 +228,9 @@ fn decode_acceptance(response: &Response) -> Option<(BatchId, u64)> {
 }
 
 impl View {
-    /// Returns the link's features, and the counts, sizes, times, servers and positions of the
-    /// calls. Every view gives the
-    /// same number of features, with -1 for an absent one.
-    pub fn extract_features(&self) -> Vec<f32> {
+    /// Returns the link's features, and the counts, sizes, times and servers of the calls. Every view gives
+    /// the same number of features, with -1 for an absent one.
+    pub fn extract_relay_features(&self) -> Vec<f32> {
         let origin = self.calls.first().map_or_else(Instant::now, |call| call.start);
         let to_seconds = |time: Instant| (time - origin).as_secs_f32();
         let mut features = self.link.extract_features();
@@ -253,6 +252,12 @@ impl View {
                     .map(|server| calls().filter(|call| call.server == server).count() as f32),
             );
         }
+        features
+    }
+
+    /// Like [`Self::extract_relay_features`], with the positions that the calls read.
+    pub fn extract_features(&self) -> Vec<f32> {
+        let mut features = self.extract_relay_features();
         let ranges = || {
             self.calls.iter().filter_map(|call| match &call.request {
                 Request::Read(ReadRequest::Mailbox(request)) => {
@@ -305,7 +310,7 @@ impl Call {
             Request::Submit(_) => 2,
             Request::Read(_) => 3,
             Request::Mixing(ref request) => match **request {
-                MixingRequest::Submit(_) => 5,
+                MixingRequest::Submit(_) | MixingRequest::Upload(_) => 5,
                 MixingRequest::Terms(_) => 6,
                 _ => 7,
             },

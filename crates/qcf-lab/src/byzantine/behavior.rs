@@ -167,7 +167,10 @@ impl Server {
 
 pub fn get_envelopes(request: &Request) -> Option<&EnvelopeSubmission> {
     match request {
-        Request::Mixing(request) if let MixingRequest::Submit(submission) = &**request => {
+        Request::Mixing(request)
+            if let MixingRequest::Submit(submission) | MixingRequest::Upload(Some(submission)) =
+                &**request =>
+        {
             Some(submission)
         }
         _ => None,

@@ -22,6 +22,9 @@ pub struct Arguments {
     /// The pairs of watched sends, for each observer of a source's link [default: 2 PAIRS]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(40..=100_000))]
     observer_pairs: Option<u32>,
+    /// The pairs of syncs for each question. A pair takes six syncs of about 4 s [default: PAIRS]
+    #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
+    sync_pairs: Option<u32>,
     /// The records that are crafted for one address
     #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(3..=10_000))]
     crafted_records: u32,
@@ -43,6 +46,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         crafted_record_count: arguments.crafted_records as usize,
         // The goal is only 0.01 above the exact advantage, and 20,000 pairs give a margin of 0.01.
         observer_pair_count: arguments.observer_pairs.unwrap_or(2 * arguments.pairs) as usize,
+        sync_pair_count: arguments.sync_pairs.unwrap_or(arguments.pairs) as usize,
         base_port: arguments.base_port,
     })?;
     if let Some(path) = &arguments.plot {

@@ -14,10 +14,13 @@ pub struct Arguments {
     executable: Box<Path>,
     #[arg(long, default_value_t = 7, value_parser = parse_server_count())]
     servers: u16,
+    /// Give the profile an address, so that it tries a key on every record
+    #[arg(long)]
+    registered: bool,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
-    let cost = measure_sync_day(&arguments.executable, arguments.servers)?;
+    let cost = measure_sync_day(&arguments.executable, arguments.servers, arguments.registered)?;
     let text = format!(
         "{} reads of {} new records: {:.2} MB on the link, and {:.1} s of a phone's CPU",
         cost.read_count,

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::work::Work;
 use qcf_protocol::{
     LogId, Record,
     mixing::{
-        BEACON_INTERVAL_MS, EnvelopeContent, MixingSlot, SealingSecret, SentSubmission, SlotKey,
-        WORK_LIFETIME_MS, WorkBeacon,
+        EnvelopeContent, MixingSlot, SealingSecret, SentSubmission, SlotKey, WORK_LIFETIME_MS,
+        WorkBeacon, compute_work_expiry_ms,
     },
     registration::RevocationList,
 };
@@ -31,7 +32,10 @@ pub struct SubmissionShape {
 }
 
 /// The work for envelopes that have not been sealed. It depends on neither a record nor a slot.
-#[derive(Default)]
+///
+/// Each solution has the secret of one envelope, so a stored copy must be replaced before a
+/// [`SubmissionPlan`] from it leaves the device.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct WorkPool {
     /// With the difficulty, for all of `solutions`.
     terms: Option<(WorkBeacon, u32)>,
@@ -72,22 +76,12 @@ impl Operation {
                 continue;
             };
             check_slot_ends(&slot_keys, max_end_ms)?;
-            let beacon = pool.fill(&terms, &slot_keys, shape.record_count, &on_progress).await;
+            pool.fill(&terms, &slot_keys, shape.record_count, &on_progress).await;
             let upload_time = Instant::now() + get_delay(&slot_keys[0].slot);
             match terms.select_slots(self, upload_time, shape.slot_count) {
-                Some(mut slot_keys) if pool.is_valid(&terms, &slot_keys) => {
+                Some(slot_keys) if pool.is_valid(&terms, &slot_keys) => {
                     check_slot_ends(&slot_keys, max_end_ms)?;
-                    slot_keys.resize(shape.record_count, slot_keys[shape.slot_count - 1]);
-                    let solutions = pool.solutions.drain(..shape.record_count).collect();
-                    let (revocations, checkpoint) =
-                        (terms.get_revocations().clone(), terms.checkpoint);
-                    return Ok(SubmissionPlan {
-                        checkpoint,
-                        revocations,
-                        slot_keys,
-                        beacon,
-                        solutions,
-                    });
+                    return Ok(pool.create_plan(&terms, slot_keys, shape));
                 }
                 _ => lead = upload_time - start,
             }
@@ -163,14 +157,68 @@ impl SubmissionPlan {
 }
 
 impl WorkPool {
-    /// Solves until it has `count` solutions for `slot_keys`, and returns their beacon.
+    pub fn is_empty(&self) -> bool {
+        self.solutions.is_empty()
+    }
+
+    /// Adds to this empty pool the solutions that `stored` lacks for `count` envelopes in `slot_keys`. If the
+    /// future is dropped, those that are finished stay.
+    pub async fn solve_missing(
+        &mut self,
+        stored: &Self,
+        terms: &FreshTerms,
+        slot_keys: &[SlotKey],
+        mut count: usize,
+    ) {
+        if stored.is_valid(terms, slot_keys) {
+            self.terms = stored.terms;
+            count = count.saturating_sub(stored.solutions.len());
+        }
+        self.fill(terms, slot_keys, count, drop).await;
+    }
+
+    /// Takes the result of [`Self::solve_missing`].
+    pub fn merge(&mut self, other: Self) {
+        match self.terms == other.terms {
+            true => self.solutions.extend(other.solutions),
+            false => *self = other,
+        }
+    }
+
+    /// Takes the work for `shape` in `slot_keys`, if it has all of it, and that stays valid for as long as the
+    /// upload can be repeated.
+    pub fn take_plan(
+        &mut self,
+        terms: &FreshTerms,
+        slot_keys: &[SlotKey],
+        shape: SubmissionShape,
+    ) -> Option<SubmissionPlan> {
+        let is_ready = self.solutions.len() >= shape.record_count
+            && self.is_valid_until(slot_keys.first()?.slot.end_ms, slot_keys);
+        is_ready.then(|| self.create_plan(terms, slot_keys.to_vec(), shape))
+    }
+
+    fn create_plan(
+        &mut self,
+        terms: &FreshTerms,
+        mut slot_keys: Vec<SlotKey>,
+        shape: SubmissionShape,
+    ) -> SubmissionPlan {
+        slot_keys.resize(shape.record_count, slot_keys[shape.slot_count - 1]);
+        let (beacon, _) = self.terms.expect("a pool with solutions has terms");
+        let solutions = self.solutions.drain(..shape.record_count).collect();
+        let (checkpoint, revocations) = (terms.checkpoint.clone(), terms.get_revocations().clone());
+        SubmissionPlan { checkpoint, revocations, slot_keys, beacon, solutions }
+    }
+
+    /// Solves until it has `count` solutions for `slot_keys`.
     async fn fill(
         &mut self,
         terms: &FreshTerms,
         slot_keys: &[SlotKey],
         count: usize,
         on_progress: impl Fn(u8),
-    ) -> WorkBeacon {
+    ) {
         if !self.is_valid(terms, slot_keys) {
             *self = Self::default();
         }
@@ -186,14 +234,17 @@ impl WorkPool {
             let work = solve_work_in_random_order(challenge, difficulty, report_state).await;
             self.solutions.push((secret, work.expect("a valid difficulty has a solution")));
         }
-        beacon
     }
 
     fn is_valid(&self, terms: &FreshTerms, slot_keys: &[SlotKey]) -> bool {
+        let time_ms = terms.checkpoint.estimate_time_ms();
+        self.is_valid_until(time_ms + MIN_REMAINING_WORK_LIFETIME_MS + 1, slot_keys)
+    }
+
+    fn is_valid_until(&self, end_ms: u64, slot_keys: &[SlotKey]) -> bool {
         self.terms.is_some_and(|(beacon, difficulty)| {
-            let expiry_ms = u64::from(beacon.number) * BEACON_INTERVAL_MS + WORK_LIFETIME_MS;
             difficulty >= get_max_difficulty(slot_keys)
-                && terms.checkpoint.estimate_time_ms() + MIN_REMAINING_WORK_LIFETIME_MS < expiry_ms
+                && end_ms <= compute_work_expiry_ms(beacon.number)
         })
     }
 }

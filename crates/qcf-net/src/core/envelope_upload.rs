@@ -8,6 +8,7 @@ use qcf_protocol::{
         MixingRequest, MixingResponse, SentSubmission, SlotKey, TermsRequest, VerifiedSendTerms,
         WorkBeacon,
     },
+    note::MAX_PART_COUNT,
     registration::RevocationList,
 };
 use rand::RngExt;
@@ -58,6 +59,12 @@ impl FreshTerms {
         let max_lead = MAX_LEAD_TIMEOUT_COUNT * operation.get_timeout();
         let lead = (TERMS_DURATION_FACTOR * self.call_duration).max(length / 2).min(max_lead);
         lead.max(operation.get_delay(MIN_SLOT_LEAD))
+    }
+
+    /// Returns as many of the slots of [`Self::select_slots`] as there are, up to those of the longest note.
+    pub fn list_slots(&self, operation: &Operation, upload_time: Instant) -> Vec<SlotKey> {
+        let mut counts = (1..=MAX_PART_COUNT).rev();
+        counts.find_map(|it| self.select_slots(operation, upload_time, it)).unwrap_or_default()
     }
 
     /// Returns the first `count` consecutive slots with keys that leave their lead to an upload at

@@ -22,6 +22,7 @@ mod manifests;
 mod mixing_health;
 mod operation;
 mod outcome;
+mod padded_upload;
 mod picker;
 mod read;
 mod revocations;
@@ -51,6 +52,7 @@ pub use self::{
     mixing_health::{BatchHealth, FaultyServer, MixingHealth},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
     outcome::{OfferError, Outcome, Refusal, SendFailure, UnknownCause, UploadError},
+    padded_upload::PaddedUploadError,
     read::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
     work::{WorkState, resume_work, solve_work},

@@ -35,6 +35,9 @@ pub enum MixingRequest {
     Revoke { revocation: Box<Revocation>, start: u32 },
     /// Asks for the evidence file of a fault in a report, from `offset` on.
     Evidence { server: ServerIndex, kind: ProofKind, offset: u64 },
+    /// The upload of a sync, with envelopes or as padding. Both have one size, and are answered after the
+    /// same wait with [`MixingResponse::Uploaded`].
+    Upload(Option<EnvelopeSubmission>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +52,8 @@ pub enum MixingResponse {
         bytes: Vec<u8>,
         size: u64,
     },
+    /// It has no envelope for padding, and for a submission that the server refuses.
+    Uploaded(Acceptance),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -99,6 +99,11 @@ pub enum MixingError {
     WrongRevocationList,
 }
 
+/// Returns the agreed time from which no block takes work for the beacon `beacon_number`.
+pub fn compute_work_expiry_ms(beacon_number: u32) -> u64 {
+    u64::from(beacon_number) * BEACON_INTERVAL_MS + WORK_LIFETIME_MS
+}
+
 /// Returns f + 1: the number of hops, of attesters, of dealers, and of shares that decrypt.
 pub const fn get_threshold(server_count: usize) -> usize {
     get_fault_limit(server_count) + 1

@@ -107,6 +107,9 @@ impl Service {
             MixingRequest::Submit(submission) => MixingResponse::Accepted(
                 self.wait_for_commit(self.replica.submit_envelopes(submission)).await?,
             ),
+            MixingRequest::Upload(submission) => MixingResponse::Uploaded(
+                self.wait_for_commit(self.replica.answer_upload(submission)).await?,
+            ),
             MixingRequest::FindManifests { first, last } => {
                 MixingResponse::Manifests(self.replica.find_manifests(first, last)?)
             }

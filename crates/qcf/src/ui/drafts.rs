@@ -6,7 +6,8 @@ use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use qcf_client::{
     Address, Client, Digest, Draft, DraftConflict, DraftStatus, Error, InputError, Outcome,
-    Recipient, SendOptions, SendProgress, explanation::describe_outcome,
+    QueueReport, Recipient, SendOptions, SendProgress, blocking::run_blocking,
+    explanation::describe_outcome,
 };
 
 use super::{App, form::TRUNCATION_WARNING, layout::PageError};
@@ -29,8 +30,11 @@ pub struct Drafts {
 #[derive(Clone, PartialEq, Eq)]
 pub enum Feedback {
     DraftSaved,
-    /// The writer may send the draft all the same.
-    Doubt(String),
+    /// The writer may send the draft all the same, or with `is_queued` queue it.
+    Doubt {
+        text: String,
+        is_queued: bool,
+    },
     /// It ends with the next edit.
     InvalidInput(String),
     /// It says that the draft can be sent again.
@@ -44,6 +48,8 @@ pub struct Post {
     pub expected_version: Option<Digest>,
     pub is_truncated: bool,
     pub is_save_only: bool,
+    /// Whether the writer has pressed Queue in place of Send.
+    pub is_queued: bool,
     /// The [`Feedback::Doubt`] that the writer has seen and overruled.
     pub confirmed_doubt: String,
 }
@@ -111,8 +117,10 @@ impl App {
         match self.save_edit(&post.draft, post.expected_version).await? {
             None => {
                 self.drafts.set_feedback(id, feedback.clone());
-                if feedback.is_none() {
-                    self.start_send(post.draft).await?;
+                match feedback {
+                    None if post.is_queued => self.queue_draft(post.draft).await,
+                    None => self.start_send(post.draft).await?,
+                    Some(_) => {}
                 }
             }
             Some(DraftConflict { is_repeat: true, .. }) => {}
@@ -174,6 +182,19 @@ impl App {
         record_id: Digest,
     ) -> Result<Option<Draft>, PageError> {
         self.use_profile(move |profile| Ok(profile.get_sent_draft(&record_id)?)).await
+    }
+
+    async fn queue_draft(&self, draft: Draft) {
+        let (client, id) = (self.client.clone(), draft.id);
+        // The writer has confirmed the doubts of this text, which include its records.
+        let options = SendOptions::default().with_several_records();
+        let options = options.with_expected_version(draft.get_version());
+        let feedback = match run_blocking(move || client.queue_draft(&draft, &options)).await {
+            Ok(report) => (report.needs_extra_mailbox)
+                .then(|| Feedback::Problem(QueueReport::EXTRA_MAILBOX_TEXT.to_owned())),
+            Err(error) => Some(Feedback::InvalidInput(format!("Nothing was queued: {error}."))),
+        };
+        self.drafts.set_feedback(id, feedback);
     }
 
     /// Returns once the send has ended, or the profile shows that it has started.
@@ -250,5 +271,5 @@ fn check_post(client: &Client, post: &mut Post) -> Option<Feedback> {
     }
     describe_doubts(client, &post.draft, false)
         .filter(|text| *text != post.confirmed_doubt)
-        .map(Feedback::Doubt)
+        .map(|text| Feedback::Doubt { text, is_queued: post.is_queued })
 }

@@ -53,6 +53,8 @@ struct App {
     polling: Polling,
     registration: Registration,
     drafts: Drafts,
+    /// What the last sync of this page has done, in sentences.
+    sync_result: parking_lot::Mutex<Option<String>>,
     searches: Searches,
     message_lists: MessageLists,
     edited_pages: EditedPages,
@@ -113,6 +115,7 @@ impl Ui {
             polling: Polling::new(mean_interval),
             registration: Registration::default(),
             drafts: Drafts::default(),
+            sync_result: Default::default(),
             searches: Searches::default(),
             edited_pages: EditedPages::default(),
             message_lists: MessageLists::default(),

@@ -82,7 +82,7 @@ fn swift_bindings_are_generated() {
 }
 
 /// Returns a directory with the generated sources and a link to the library.
-fn generate_bindings(language: TargetLanguage) -> TempDir {
+pub fn generate_bindings(language: TargetLanguage) -> TempDir {
     let file_name = format!("{}qcf_ffi{}", consts::DLL_PREFIX, consts::DLL_SUFFIX);
     // Cargo builds the library of a development dependency beside the test executable.
     let library = env::current_exe().unwrap().with_file_name(&file_name);

@@ -28,11 +28,14 @@ mod links;
 #[cfg(target_os = "linux")]
 mod listing;
 mod mixing_keys;
+#[cfg(feature = "interop-tests")]
+mod news_app;
 mod notes;
 mod operations;
 mod outage;
 #[cfg(target_os = "linux")]
 mod prompts;
+mod queue;
 mod registration;
 mod resources;
 mod sending;

@@ -13,7 +13,9 @@ async fn sync_collects_a_receipt_once_it_is_due_and_says_when_that_is() {
     let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
     simulation.take_calls();
     let report = user.sync(&FetchOptions::default()).await.unwrap();
-    assert_eq!(report.completeness.get_next_sync_ms(), Some(due_ms));
+    let mailbox_due_ms = report.completeness.mailboxes[0].due_time_ms.unwrap();
+    assert_eq!(report.completeness.next_collection_ms, Some(due_ms));
+    assert_eq!(report.completeness.get_next_sync_ms(), Some(due_ms.min(mailbox_due_ms)));
     assert_eq!(take_collection_count(&simulation), 0);
 
     simulation.lock().ledger.time_ms = due_ms;
@@ -198,7 +200,12 @@ async fn observe_syncs(
         let (client, no_fetch) = (user.reopen(), async { Err(InputError::NoMailbox.into()) });
         match has_fetch {
             true => drop(client.sync(&FetchOptions::default()).await.unwrap()),
-            false => drop(client.collect_receipts_during(no_fetch, None).await.unwrap_err()),
+            false => drop(
+                client
+                    .collect_receipts_during(no_fetch, None, &Default::default(), ())
+                    .await
+                    .unwrap_err(),
+            ),
         }
         let get_position = |call: Call| match call.request {
             Request::Read(ReadRequest::Range(it)) => Some((call.time - start, it.start as usize)),

@@ -44,6 +44,7 @@ struct CheckJson {
     request_id: Option<Digest>,
     is_notice_archive: bool,
     is_new_desk: bool,
+    is_random: bool,
     state: MailboxState,
     checked_time_ms: Option<u64>,
     due_time_ms: Option<u64>,
@@ -55,6 +56,7 @@ struct WarningJson {
     id: Digest,
     cause: WarningCause,
     request_id: Option<Digest>,
+    is_random: bool,
     first_period: u32,
     last_period: u32,
 }
@@ -66,6 +68,7 @@ impl CompletenessJson {
             request_id: status.mailbox.get_request_id(),
             is_notice_archive: status.mailbox == Mailbox::NoticeArchive,
             is_new_desk: matches!(status.mailbox, Mailbox::Desk(_)),
+            is_random: matches!(status.mailbox, Mailbox::Random(_)),
             state: status.state,
             checked_time_ms: status.checked_time_ms,
             due_time_ms: status.due_time_ms,
@@ -75,6 +78,7 @@ impl CompletenessJson {
             id: warning.get_id(),
             cause: warning.cause,
             request_id: warning.mailbox.get_request_id(),
+            is_random: matches!(warning.mailbox, Mailbox::Random(_)),
             first_period: warning.periods.start,
             last_period: warning.periods.end - 1,
         });

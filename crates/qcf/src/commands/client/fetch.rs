@@ -8,8 +8,8 @@ use std::{
 use anyhow::anyhow;
 use clap::Args;
 use qcf_client::{
-    Client, Digest, Error, FetchOptions, FetchReport, Freshness, KeyStatus, Listing, Mailbox,
-    MailboxRead, Profile,
+    Client, Digest, Error, FetchOptions, FetchReport, Freshness, InputError, KeyStatus, Listing,
+    Mailbox, MailboxRead, Profile,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -24,6 +24,7 @@ use crate::{
     describe::{
         describe_completeness, describe_deadline, describe_log, format_short_id, format_time,
     },
+    describe_send::describe_upload,
     outcome::{CommandResult, Exit, Format, Report, print_warning, write_line},
     progress::Progress,
     runtime::block_on,
@@ -84,6 +85,18 @@ pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
         let mut download = encode_download(report);
         download["next_sync_ms"] = report.completeness.get_next_sync_ms().into();
         download["is_deferred"] = report.is_deferred().into();
+        let upload = report.upload.clone().unwrap_or_default();
+        upload.differences.iter().for_each(print_warning);
+        let encode_rejection =
+            |(id, error): &(_, InputError)| json!({ "draft_id": id, "reason": error.to_string() });
+        download["stands_out"] = (!upload.differences.is_empty()).into();
+        download["upload"] = json!({
+            "is_confirmed": upload.is_confirmed,
+            "accepted_ids": upload.accepted_ids,
+            "queued_count": upload.queued_count,
+            "delay": upload.delay,
+            "rejected_drafts": Vec::from_iter(upload.rejected_drafts.iter().map(encode_rejection)),
+        });
         download
     })
 }
@@ -191,7 +204,8 @@ fn summarize_fetch(profile: &Profile, report: &FetchReport) -> String {
     let lines = [format!("{count}. {}", describe_result(report))]
         .into_iter()
         .chain(describe_deadline(&report.completeness))
-        .chain(report.reads.iter().map(|read| describe_read(profile, read)));
+        .chain(report.reads.iter().map(|read| describe_read(profile, read)))
+        .chain(report.upload.iter().flat_map(describe_upload));
     lines.collect::<Vec<_>>().join("\n")
 }
 
@@ -203,6 +217,7 @@ fn describe_read(profile: &Profile, read: &MailboxRead) -> String {
         Mailbox::Own => "your own mailbox".to_owned(),
         Mailbox::Desk(_) => "the desk mailbox, since your address is listed".to_owned(),
         Mailbox::NoticeArchive => "the notices of earlier devices".to_owned(),
+        Mailbox::Random(_) => "this profile's random mailbox".to_owned(),
         Mailbox::Reply(id) => format!("the replies to request {}", format_short_id(&id)),
     };
     let logs = read.logs.iter().map(|range| {

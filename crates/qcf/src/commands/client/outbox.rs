@@ -29,6 +29,10 @@ pub struct Arguments {
     /// connection, whom you wrote to
     #[arg(long, value_name = "ID")]
     search: Option<Option<String>>,
+    /// Also collect the receipts of queued notes. That shows someone who watches the connection that you
+    /// have written
+    #[arg(long, conflicts_with = "search")]
+    collect: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -50,7 +54,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let _progress = Progress::start("collecting receipts");
         match &arguments.search {
             Some(prefix) => search_entries(&client, prefix.as_deref()).await,
-            None => collect_receipts(&client).await.map(|()| Vec::new()),
+            None => collect_receipts(&client, arguments.collect).await.map(|()| Vec::new()),
         }
         .map_err(convert_error)
     })?;
@@ -67,11 +71,18 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let lines = String::from_iter(restored.iter().map(|it| format_sent_note(it) + "\n")) + &lines;
     let text = if lines.is_empty() { "The outbox is empty.\n".to_owned() } else { lines };
     let drafts = client.get_profile().list_drafts_with_sending_flag().map_err(convert_error)?;
+    let queued_drafts = client.get_profile().list_queued_drafts().map_err(convert_error)?;
     let render_with_copy = |(draft, is_sending): &(Draft, bool)| {
         let has_saved_copy = client.get_profile().has_saved_copy(draft).map_err(convert_error)?;
         let is_unanswerable =
             client.get_profile().is_unanswerable_reply(draft).map_err(convert_error)?;
-        Ok(render_draft(draft, *is_sending, has_saved_copy, is_unanswerable))
+        Ok(render_draft(
+            draft,
+            *is_sending,
+            queued_drafts.contains(draft),
+            has_saved_copy,
+            is_unanswerable,
+        ))
     };
     let (drafts_json, draft_lines): (Vec<_>, String) =
         drafts.iter().map(render_with_copy).collect::<Result<_, CommandError>>()?;
@@ -93,8 +104,12 @@ pub fn get_named_option(draft: &Draft) -> &'static str {
 }
 
 /// The outbox can be listed without a connection, and from a profile that takes no write.
-async fn collect_receipts(client: &Client) -> Result<(), Error> {
-    let cause = match client.collect_receipts().await {
+async fn collect_receipts(client: &Client, includes_queued: bool) -> Result<(), Error> {
+    let result = match includes_queued {
+        true => client.collect_all_receipts().await,
+        false => client.collect_receipts().await,
+    };
+    let cause = match result {
         Ok(None) => return Ok(()),
         Ok(Some(error)) => error.to_string(),
         Err(Error::Profile(
@@ -133,6 +148,9 @@ fn load_details(
     let backup_status = profile.get_backup_status(&id)?;
     let explanation = match resent_id {
         Some(id) => format!("Its note was sent again, as {}.", format_short_id(&id)),
+        None if entry.status.is_accepted() && profile.is_queued_send(&id)? => {
+            describe_entry(profile, entry, network)? + " `qcf outbox --collect` does it."
+        }
         None => describe_entry(profile, entry, network)?,
     };
     Ok(EntryDetails { draft, backup_status, explanation: Some(explanation), search_result: None })
@@ -141,6 +159,7 @@ fn load_details(
 fn render_draft(
     draft: &Draft,
     is_sending: bool,
+    is_queued: bool,
     has_saved_copy: bool,
     is_unanswerable: bool,
 ) -> (Value, String) {
@@ -156,6 +175,7 @@ fn render_draft(
     let short_id = format_short_id(&draft.id);
     let status = match is_sending {
         true => format!("being sent (`qcf delete {short_id}` cancels it)"),
+        false if is_queued => format!("queued for `qcf sync` (`qcf delete {short_id}` cancels it)"),
         false if has_saved_copy => {
             format!("not sent (`qcf delete {short_id}` erases it)\n  {SAVED_COPY_TEXT}")
         }
@@ -174,6 +194,7 @@ fn render_draft(
         "note": draft.note,
         "is_named": draft.is_named(),
         "is_sending": is_sending,
+        "is_queued": is_queued,
     });
     (json, text)
 }

@@ -8,6 +8,7 @@ mod inbox_view;
 mod message;
 mod pagination;
 mod profile;
+mod queue;
 mod register;
 mod sending;
 mod sent;
@@ -60,6 +61,8 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/sending", get(sending::show_progress))
         .route("/delete-draft", post(sending::delete_draft))
         .route("/cancelled", get(sending::show_cancellation))
+        .route("/sync", post(queue::run_sync))
+        .route("/collect", post(queue::collect_receipts))
         .route("/sent", get(sent::show_outbox))
         .route("/search-logs", post(sent::search_unknown_records))
         .route("/record", get(sent::show_entry))

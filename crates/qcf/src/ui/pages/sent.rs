@@ -20,6 +20,7 @@ use serde::Deserialize;
 use super::{
     AppState, IdQuery, Query,
     pagination::{PAGE_SIZE, PageQuery, Pagination},
+    queue::render_queue,
     write::{filter_drafts, format_draft_link, render_draft_list},
 };
 use crate::{
@@ -65,6 +66,8 @@ enum SearchFailure {
 struct ShownEntry {
     entry: OutboxEntry,
     backup_status: Option<BackupStatus>,
+    /// Whether a sync has sent it, so that no receipt comes unasked.
+    is_queued_send: bool,
 }
 
 pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageResult {
@@ -92,13 +95,14 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             p.status { "This device keeps each entry until you delete it. The note of a saved one is erased after a month." }
         }
         (render_draft_list("Being sent", &sending_drafts))
+        (render_queue(&app).await?)
         (render_draft_list("Not sent: open one to send it again", &failed_drafts))
         @if !failed_drafts.is_empty() && !entries.is_empty() { h2 { "Other notes" } }
         @if entries.is_empty() && sending_drafts.is_empty() && failed_drafts.is_empty() && restored.is_empty() {
             .card.empty { p.muted { "Nothing has been sent." } }
         } @else if !entries.is_empty() {
             ol.list {
-                @for (ShownEntry { entry, backup_status }, draft) in entries.iter().zip(&sent_drafts) {
+                @for (ShownEntry { entry, backup_status, .. }, draft) in entries.iter().zip(&sent_drafts) {
                     @let id = entry.get_id();
                     li { a href={ "record?id=" (id) } { .row {
                         span { strong { (render_title(entry)) } " " (render_status_badge(&entry.status, *backup_status)) }
@@ -184,7 +188,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
     };
     let warnings = app.use_profile(move |it| Ok(it.list_deletion_warnings(&[id])?)).await?;
-    let is_overdue = is_receipt_overdue(&app, &entry.status).await?;
+    let is_overdue = !shown.is_queued_send && is_receipt_overdue(&app, &entry.status).await?;
     let expiry_ms = entry.get_expiry_ms(app.client.get_core().get_network().get_schedule());
     let search_button = render_action(&format!("search-logs?id={id}"), "Search the mailbox");
     let content = html! {
@@ -232,6 +236,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                     dt { "Id" } dd { code { (id) } }
                 }
             }
+            @if shown.is_queued_send && entry.status.is_accepted() { (render_action(&format!("collect?id={id}"), "Collect the receipt")) }
             @if receipt.is_some() { a.button.secondary href={ "receipt?id=" (id) } { "Download the receipt" } }
         }
         (render_delete_form(&format!("delete-record?id={id}"), &[&[consequence], &warnings[..]].concat().join(" ")))
@@ -281,7 +286,12 @@ impl SearchFailure {
 
 impl ShownEntry {
     fn load(profile: &Profile, entry: OutboxEntry) -> Result<Self, ProfileError> {
-        Ok(Self { backup_status: profile.get_backup_status(&entry.get_id())?, entry })
+        let id = entry.get_id();
+        Ok(Self {
+            backup_status: profile.get_backup_status(&id)?,
+            is_queued_send: profile.is_queued_send(&id)?,
+            entry,
+        })
     }
 }
 
@@ -330,6 +340,7 @@ pub fn render_restored_badge(request: &SentNote) -> Markup {
 /// receipt.
 fn refresh_while_pending(app: &AppState, response: Response, entries: &[ShownEntry]) -> Response {
     let get_interval_s = |shown: &ShownEntry| match (&shown.entry.status, shown.backup_status) {
+        _ if shown.is_queued_send => None,
         (SendStatus::Uploading(..), _) => Some(1),
         (SendStatus::Accepted(_), Some(BackupStatus::Missing)) if app.drafts.has_running_send() => {
             Some(1)

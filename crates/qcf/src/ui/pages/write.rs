@@ -15,6 +15,7 @@ use serde::Deserialize;
 use super::{
     AppState, Query,
     message::{render_body, render_title},
+    queue::{render_queued_draft, take_queued_drafts},
     sending::redirect_by_status,
 };
 use crate::{
@@ -40,17 +41,21 @@ pub struct DraftQuery {
 
 pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageResult {
     let Some(id) = query.draft else { return Ok(redirect_to_draft(&Draft::generate_id())) };
-    let (status, saved_drafts) = app
+    let (status, mut saved_drafts) = app
         .use_profile(move |profile| {
             Ok((profile.get_draft_status(&id)?, profile.list_drafts_with_sending_flag()?))
         })
         .await?;
+    let queued_drafts = take_queued_drafts(&app, &mut saved_drafts).await?;
     let draft = match status {
         Some(DraftStatus::Sent { record_id }) => {
             return app.render_page(Section::Write, render_sent_draft(&record_id)).await;
         }
         Some(DraftStatus::Sending(_)) => return Ok(redirect_by_status(&id, status.as_ref())),
         Some(DraftStatus::Deleted) => return Ok(redirect_to_draft(&Draft::generate_id())),
+        Some(DraftStatus::Unsent(draft)) if queued_drafts.contains(&draft) => {
+            return app.render_page(Section::Sent, render_queued_draft(&app, &draft)).await;
+        }
         Some(DraftStatus::Unsent(draft)) => draft,
         None => {
             let recipient = Recipient::Address { address: String::new(), is_named: false };
@@ -68,6 +73,7 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
             }))
         }
         (render_draft_list("Being sent", &filter_drafts(&other_drafts, true)))
+        (render_draft_list("Queued", &queued_drafts))
         (render_draft_list("Drafts that were not sent", &filter_drafts(&other_drafts, false)))
     };
     app.render_page(Section::Write, content).await
@@ -140,6 +146,7 @@ pub async fn render_reply_form(
     });
     let (own_status, mut drafts, is_unanswerable) = read_drafts.await?;
     drafts.retain(|(draft, _)| draft.recipient == recipient);
+    let queued_drafts = take_queued_drafts(app, &mut drafts).await?;
     if is_unanswerable {
         return Ok(html! {
             @if let MessageKind::Request { .. } = message.kind {
@@ -153,7 +160,11 @@ pub async fn render_reply_form(
     }
     let sending_drafts = filter_drafts(&drafts, true);
     let draft = match (own_id, own_status, &drafts[..]) {
-        (_, Some(DraftStatus::Unsent(draft)), _) if draft.recipient == recipient => draft,
+        (_, Some(DraftStatus::Unsent(draft)), _)
+            if draft.recipient == recipient && !queued_drafts.contains(&draft) =>
+        {
+            draft
+        }
         _ if !sending_drafts.is_empty() => {
             return Ok(render_draft_list("Being sent", &sending_drafts));
         }
@@ -166,6 +177,7 @@ pub async fn render_reply_form(
         (render_feedback(app, draft.id).await?)
         (render_form(app, &draft, None, Some(message)).await?)
         (render_draft_list("Being sent", &sending_drafts))
+        (render_draft_list("Queued", &queued_drafts))
         (render_draft_list("Other drafts that were not sent", &filter_drafts(&drafts, false)))
     })
 }
@@ -210,8 +222,15 @@ async fn render_form(
                     button { "Send reply" }
                 }
             }
-            @if let Some(Feedback::Doubt(text)) = feedback {
+            @if let Some(Feedback::Doubt { text, is_queued: false }) = &feedback {
                 " " button.secondary name="confirmed_doubt" value=(text) { "Send anyway" }
+            }
+            @if !app.client.get_profile().is_temporary() {
+                @if let Some(Feedback::Doubt { text, is_queued: true }) = &feedback {
+                    " " button.secondary name="queue" value=(text) { "Queue anyway" }
+                } @else {
+                    " " button.secondary name="queue" value="true" title="Works offline. A later sync sends the note, and looks like any other." { "Queue" }
+                }
             }
             " " button.secondary name="is_save_only" value="true" formnovalidate { "Save draft" }
             p.hint #preparation hidden {
@@ -244,7 +263,12 @@ fn parse_post(form: &PostedForm) -> Post {
         expected_version: form.get_text("version").parse().ok(),
         is_truncated: form.is_truncated,
         is_save_only: form.has_field("is_save_only") || form.has_field("next"),
-        confirmed_doubt: form.get_text("confirmed_doubt"),
+        is_queued: form.has_field("queue"),
+        confirmed_doubt: form.get_text(if form.has_field("queue") {
+            "queue"
+        } else {
+            "confirmed_doubt"
+        }),
     }
 }
 
@@ -305,10 +329,11 @@ async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, Pag
         Some(Feedback::DraftSaved) => {
             render_banner(Tone::Neutral, "The draft is kept on this device. Nothing was sent.")
         }
-        Some(Feedback::Doubt(text)) => render_banner(
-            Tone::Caution,
-            &format!("Nothing was sent yet. {text} Correct it, or press Send anyway."),
-        ),
+        Some(Feedback::Doubt { text, is_queued }) => {
+            let verb = if *is_queued { "Queue" } else { "Send" };
+            let text = format!("Nothing was sent yet. {text} Correct it, or press {verb} anyway.");
+            render_banner(Tone::Caution, &text)
+        }
         Some(Feedback::InvalidInput(text)) => {
             html! { #invalid { (render_banner(Tone::Caution, text)) } }
         }

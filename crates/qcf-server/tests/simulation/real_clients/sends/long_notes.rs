@@ -5,7 +5,7 @@ use qcf_client::{AnsweredReply, Error, InputError, Message};
 use super::*;
 
 /// Returns hexadecimal digits, of which one record holds about 460.
-fn create_text(length: usize) -> String {
+pub fn create_text(length: usize) -> String {
     let hash = |index| qcf_crypto::hash::hash_labeled("note", &(length, index)).to_string();
     (0..length).map(hash).collect::<String>()[..length].to_owned()
 }

@@ -10,12 +10,12 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use qcf_client::{Client, Draft, MAX_SHORT_SLOT_S, Outcome, Recipient, core::Refusal};
+use qcf_client::{Client, Draft, MAX_SHORT_SLOT_S, Outcome, Recipient, SendOptions, core::Refusal};
 use zeroize::Zeroizing;
 
 use self::{
     draft_edit::{DraftEdit, find_draft, keep_draft_after},
-    output::{create_options, create_report, print_codename},
+    output::{create_options, create_queue_report, create_report, print_codename},
 };
 use super::{
     context::{ClientArguments, convert_error, parse_address},
@@ -54,7 +54,7 @@ pub struct SendArguments {
     #[arg(long, requires = "draft", conflicts_with = "named")]
     anonymous: bool,
     /// Keep nothing on disk, and show the codename with which `qcf restore` reads the replies
-    #[arg(long, conflicts_with_all = ["draft", "named"])]
+    #[arg(long, conflicts_with_all = ["draft", "named", "queue"])]
     temporary: bool,
     #[command(flatten)]
     common: CommonArguments,
@@ -80,6 +80,9 @@ struct CommonArguments {
     /// [default on a terminal, unless --json or --receipt is given or the delivery takes only seconds]
     #[arg(long)]
     no_wait: bool,
+    /// Store the note and make no connection. Later calls of `qcf sync` send it, and look the same as any other
+    #[arg(long, conflicts_with = "receipt")]
+    queue: bool,
     /// Send without asking, although the address looks mistyped, the note is empty or takes several
     /// records, or an earlier send of it may have arrived
     #[arg(long)]
@@ -290,6 +293,13 @@ impl CommonArguments {
         }
         self.confirm_draft(client, edit, mode)?;
         let draft = &edit.draft;
+        if self.queue {
+            // `confirm_draft` has asked about several records.
+            let options = SendOptions::default().with_several_records();
+            let options = options.with_expected_version(edit.expected_version);
+            let report = client.queue_draft(draft, &options).map_err(convert_error)?;
+            return Ok(create_queue_report(&report, known_warning).with_optional_output());
+        }
         let mut words = None;
         let report = block_on(async {
             if mode == Mode::Temporary {

@@ -3,7 +3,8 @@
 use std::io::{self, IsTerminal, Write};
 
 use qcf_client::{
-    Address, Draft, Network, Outcome, SendOptions, SendProgress, SendReport,
+    Address, Draft, Network, Outcome, PrivacyWarning, QueueReport, SendOptions, SendProgress,
+    SendReport,
     core::UnknownCause,
     explanation::{
         NO_RECEIPT_TEXT, describe_accepted, describe_codename, describe_outcome, describe_refusal,
@@ -18,7 +19,7 @@ use crate::{
         receipt::describe_receipt,
     },
     describe::{encode_session_key, format_short_id},
-    outcome::{Exit, Format, Report, print_diagnostic},
+    outcome::{Exit, Format, Report, print_diagnostic, print_warning},
     progress::Progress,
 };
 
@@ -164,6 +165,44 @@ pub fn create_report(
         "bytes_received": report.traffic.bytes_received,
     });
     Report::new(json, text).with_exit(exit)
+}
+
+/// Has the fields of [`create_report`].
+pub fn create_queue_report(
+    report: &QueueReport,
+    privacy_warning: Option<PrivacyWarning>,
+) -> Report {
+    if report.needs_extra_mailbox {
+        print_warning(QueueReport::EXTRA_MAILBOX_TEXT);
+    }
+    let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
+    let text = format!(
+        "Queued for {recipient}. Nothing has left this device.\nOne of the next calls of `qcf sync` sends it, \
+         usually the second. `qcf outbox` shows it, and `qcf delete {}` cancels it.",
+        format_short_id(&report.draft_id)
+    );
+    let json = json!({
+        "outcome": "queued",
+        "reason": null,
+        "id": null,
+        "address": report.address,
+        "period": null,
+        "mailbox": null,
+        "is_accepted": false,
+        "record_count": report.record_count,
+        "is_backed_up": null,
+        "codename": null,
+        "receipt_due_ms": null,
+        "privacy_warning": privacy_warning.map(|warning| warning.to_string()),
+        "draft_id": report.draft_id,
+        "position": null,
+        "signers": null,
+        "session_key": null,
+        "bytes_sent": 0,
+        "bytes_received": 0,
+        "stands_out": report.needs_extra_mailbox,
+    });
+    Report::new(json, text)
 }
 
 #[cfg(test)]

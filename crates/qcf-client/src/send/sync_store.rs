@@ -1,0 +1,328 @@
+//! The transactions around the upload of a sync.
+//!
+//! Padding is stored as unconfirmed like an envelope, and resolved in the same way. Otherwise a watcher who
+//! cuts one connection would see from the next which of the two it was.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    Digest,
+    backup::BackupNote,
+    mixing::{Manifest, ManifestMatch, ManifestProgress, MixingSlot, SentSubmission, SlotKey},
+};
+
+use super::{
+    Draft, OutboxEntry, SendStatus,
+    path::seal_content,
+    queue::{QueuedNote, QueuedSend},
+    status::SendEvent,
+    submission::SendContent,
+    sync_upload::QueueDelay,
+};
+use crate::{
+    Client, InputError,
+    core::{FreshTerms, WorkPool},
+    profile::{DirectoryLock, Entry, StorageResult, Transaction},
+};
+
+/// The id of the lock that a sync holds from the commit before its upload to the one after it.
+const UPLOAD_LOCK_ID: Digest = Digest([0; 32]);
+
+/// An upload that may have left the device, and that no server has answered. While it exists, no other
+/// note is sealed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct UnconfirmedUpload {
+    /// Random, and new for each repeat.
+    pub id: Digest,
+    /// That of its first envelope, or the one that an envelope would have taken.
+    pub slot: MixingSlot,
+    /// `None` for padding.
+    entry_id: Option<Digest>,
+    pub progress: ManifestProgress,
+}
+
+/// The number of the beacon of the last sync, for which it may have left work.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct LastBeacon(pub u32);
+
+/// Its secrets are taken only in the transaction that stores their envelopes, so none is used twice.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredWork(pub WorkPool);
+
+/// What earlier syncs have left. It is read before the first connection.
+pub(crate) struct SyncState {
+    pub(super) last_beacon: Option<LastBeacon>,
+    /// The unconfirmed upload, unless its own sync is still running.
+    pub(super) abandoned_upload: Option<UnconfirmedUpload>,
+}
+
+/// The terms of one sync, with the slots that its upload can take. There is one slot at least.
+#[derive(Clone)]
+pub(super) struct UploadTerms {
+    pub terms: Arc<FreshTerms>,
+    pub slot_keys: Vec<SlotKey>,
+}
+
+/// What the commit before an upload has decided.
+#[derive(Default)]
+pub(super) struct StartedUpload {
+    /// Present if the upload is the profile's [`UnconfirmedUpload`], with the id of that.
+    pub lock: Option<(Digest, DirectoryLock)>,
+    is_repeat: bool,
+    /// The outbox entry to upload; `None` for padding.
+    pub entry: Option<(Digest, SentSubmission)>,
+    pub delay: Option<QueueDelay>,
+    pub rejected_drafts: Vec<(Digest, InputError)>,
+}
+
+/// What has become of a [`StartedUpload`].
+pub(super) enum UploadEnd {
+    NeverLeft,
+    Unconfirmed,
+    /// With the accepted submission, unless it was padding.
+    Confirmed(Option<Box<SentSubmission>>),
+}
+
+/// What a sync has learned of the slot of an [`UnconfirmedUpload`].
+pub(super) enum SlotResult {
+    Unfinished(ManifestProgress),
+    Deleted,
+    Finished(Box<Manifest>),
+}
+
+impl Entry for UnconfirmedUpload {
+    const TABLE: &'static str = "unconfirmed_upload";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for LastBeacon {
+    const TABLE: &'static str = "last_beacon";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for StoredWork {
+    const TABLE: &'static str = "stored_work";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Transaction<'_> {
+    pub(crate) fn load_sync_state(&self) -> StorageResult<SyncState> {
+        let abandoned_upload = if self.is_locked(&UPLOAD_LOCK_ID)? { None } else { self.get(&())? };
+        Ok(SyncState { last_beacon: self.get(&())?, abandoned_upload })
+    }
+
+    /// Returns the stored work, and the number of envelopes of the next queued note.
+    pub(super) fn load_work(&self) -> StorageResult<(WorkPool, usize)> {
+        let StoredWork(pool) = self.get(&())?.unwrap_or_default();
+        for draft in self.list_queued_drafts()? {
+            if let Ok(checked) = self.check_draft(&draft, true)? {
+                let has_backup = self.find_backup_key(&checked)?.is_some();
+                return Ok((pool, checked.get_record_count() + usize::from(has_backup)));
+            }
+        }
+        Ok((pool, 0))
+    }
+
+    /// `new_work` has never been stored.
+    pub(super) fn add_work(&self, new_work: WorkPool) -> StorageResult<()> {
+        if new_work.is_empty() {
+            return Ok(());
+        }
+        let StoredWork(mut pool) = self.get(&())?.unwrap_or_default();
+        pool.merge(new_work);
+        self.put(&StoredWork(pool))
+    }
+
+    /// Stores the upload as unconfirmed. It is the next queued note if that has its work, or a repeat of the
+    /// last upload while its slot is open.
+    pub(super) fn start_upload(
+        &self,
+        client: &Client,
+        terms: &UploadTerms,
+    ) -> StorageResult<StartedUpload> {
+        let (mut started, slot) = (StartedUpload::default(), terms.slot_keys[0].slot);
+        let earlier = self.get::<UnconfirmedUpload>(&())?;
+        if self.is_locked(&UPLOAD_LOCK_ID)?
+            || earlier.as_ref().is_some_and(|it| it.slot.number < slot.number)
+        {
+            started.delay = Some(QueueDelay::EarlierUpload);
+            return Ok(started);
+        }
+        started.is_repeat = earlier.is_some();
+        let (slot, entry_id) = match earlier {
+            Some(earlier) => {
+                started.delay = Some(QueueDelay::EarlierUpload);
+                (earlier.slot, earlier.entry_id)
+            }
+            None => (slot, self.seal_next_note(client, terms, &mut started)?),
+        };
+        // A repeat commits too, which makes a commit durable that a kill has cut short.
+        let (id, progress) = (Draft::generate_id(), ManifestProgress::default());
+        self.put(&UnconfirmedUpload { id, slot, entry_id, progress })?;
+        started.entry = self.load_uploading_entry(entry_id)?;
+        started.lock = Some((id, self.acquire_lock(UPLOAD_LOCK_ID)?));
+        Ok(started)
+    }
+
+    /// Returns the id of the outbox entry that has become accepted.
+    pub(super) fn finish_upload(
+        &self,
+        started: &StartedUpload,
+        end: UploadEnd,
+    ) -> StorageResult<Option<Digest>> {
+        let entry_id = started.entry.as_ref().map(|(id, _)| *id);
+        // On a file system without locks, another sync may have repeated the upload.
+        let stored_id = self.get::<UnconfirmedUpload>(&())?.map(|upload| upload.id);
+        match end {
+            _ if started.lock.as_ref().is_none_or(|(id, _)| Some(*id) != stored_id) => Ok(None),
+            UploadEnd::Confirmed(accepted) => {
+                self.delete::<UnconfirmedUpload>(&())?;
+                entry_id.zip(accepted).map_or(Ok(None), |(id, sent)| self.accept_entry(id, &sent))
+            }
+            UploadEnd::NeverLeft if !started.is_repeat => {
+                self.delete::<UnconfirmedUpload>(&())?;
+                entry_id.map_or(Ok(()), |id| self.requeue_entry(id)).map(|()| None)
+            }
+            UploadEnd::NeverLeft | UploadEnd::Unconfirmed => Ok(None),
+        }
+    }
+
+    /// Applies what the manifests say of the unconfirmed upload `id`, and returns the id of the outbox entry
+    /// that has become accepted. A block takes a submission whole, so its first record decides.
+    pub(super) fn resolve_upload(
+        &self,
+        id: Digest,
+        result: SlotResult,
+    ) -> StorageResult<Option<Digest>> {
+        let Some(upload) = self.get::<UnconfirmedUpload>(&())?.filter(|it| it.id == id) else {
+            return Ok(None);
+        };
+        if let SlotResult::Unfinished(progress) = result {
+            return self.put(&UnconfirmedUpload { progress, ..upload }).map(|()| None);
+        }
+        self.delete::<UnconfirmedUpload>(&())?;
+        let Some((entry_id, sent)) = self.load_uploading_entry(upload.entry_id)? else {
+            return Ok(None);
+        };
+        let SlotResult::Finished(manifest) = result else {
+            self.dequeue_entry(&entry_id)?;
+            return self.apply_event(&entry_id, SendEvent::NoReceipt).map(|_| None);
+        };
+        match sent.search_manifest(0, &manifest) {
+            ManifestMatch::Absent => self.requeue_entry(entry_id).map(|()| None),
+            ManifestMatch::Saved(_) | ManifestMatch::Ambiguous => {
+                self.accept_entry(entry_id, &sent)
+            }
+        }
+    }
+
+    /// Returns the id of the new outbox entry. A draft that can no longer be sent leaves the queue.
+    fn seal_next_note(
+        &self,
+        client: &Client,
+        terms: &UploadTerms,
+        started: &mut StartedUpload,
+    ) -> StorageResult<Option<Digest>> {
+        for draft in self.list_queued_drafts()? {
+            let draft_id = draft.id;
+            match self.seal_note(client, terms, draft)? {
+                Ok(Ok(id)) => return Ok(Some(id)),
+                Ok(Err(delay)) => {
+                    started.delay = Some(delay);
+                    return Ok(None);
+                }
+                Err(error) => {
+                    self.mark_send_started(draft_id)?;
+                    started.rejected_drafts.push((draft_id, error));
+                }
+            }
+        }
+        self.delete::<StoredWork>(&()).map(|_| None)
+    }
+
+    fn seal_note(
+        &self,
+        client: &Client,
+        UploadTerms { terms, slot_keys }: &UploadTerms,
+        draft: Draft,
+    ) -> StorageResult<Result<Result<Digest, QueueDelay>, InputError>> {
+        let checked = match self.check_draft(&draft, true)? {
+            Ok(checked) => checked,
+            Err(error) => return Ok(Err(error)),
+        };
+        // It would take a mailbox of its own, although it need not.
+        if let Some(recipient) = checked.get_anonymous_recipient()
+            && checked.reply_mailbox.is_none()
+            && self.can_share_random_mailbox(recipient)?
+        {
+            return Ok(Ok(Err(QueueDelay::NoMailbox)));
+        }
+        let backup_key = self.find_backup_key(&checked)?;
+        let backup_note = backup_key.as_ref().map(|_| BackupNote::new(&draft.note));
+        let content = SendContent::Note(&checked, backup_key.as_ref().zip(backup_note.as_ref()));
+        let (network, shape) = (terms.checkpoint.get_network(), content.get_shape());
+        let Some(slot_keys) = slot_keys.get(..shape.slot_count) else {
+            return Ok(Ok(Err(QueueDelay::NoSlot)));
+        };
+        if let Some((max_end_ms, error)) = content.get_slot_limit(network)
+            && slot_keys.iter().any(|it| it.slot.end_ms > max_end_ms)
+        {
+            return Ok(Err(error));
+        }
+        let StoredWork(mut pool) = self.get(&())?.unwrap_or_default();
+        let Some(plan) = pool.take_plan(terms, slot_keys, shape) else {
+            return Ok(Ok(Err(QueueDelay::Work)));
+        };
+        self.put(&StoredWork(pool))?;
+        let prepared = match seal_content(client, plan, content) {
+            Ok(prepared) => prepared,
+            Err(error) => return Ok(Err(error)),
+        };
+        let entry = prepared.create_entry(checked.get_recipient().cloned());
+        let (request, record_count) = (&prepared.sealed_draft.request, shape.slot_count);
+        if let Err(error) = self.store_entry(draft, &entry, request, record_count, network)? {
+            return Ok(Err(error));
+        }
+        self.put(&QueuedSend(entry.get_id())).map(|()| Ok(Ok(entry.get_id())))
+    }
+
+    /// Returns `None` for padding, and for an entry that the user has deleted.
+    fn load_uploading_entry(
+        &self,
+        id: Option<Digest>,
+    ) -> StorageResult<Option<(Digest, SentSubmission)>> {
+        let Some(id) = id else { return Ok(None) };
+        Ok(match self.get::<OutboxEntry>(&id)?.map(|entry| entry.status) {
+            Some(SendStatus::Uploading(pending)) => pending.load_submission().map(|it| (id, it)),
+            _ => None,
+        })
+    }
+
+    fn accept_entry(&self, id: Digest, sent: &SentSubmission) -> StorageResult<Option<Digest>> {
+        let entry = self.get::<OutboxEntry>(&id)?;
+        let Some(pending) = entry.as_ref().and_then(|it| it.status.get_pending_receipt()) else {
+            return Ok(None);
+        };
+        self.dequeue_entry(&id)?;
+        let event = SendEvent::Acknowledged(Box::new(pending.with_submission(sent)));
+        self.apply_event(&id, event).map(|_| Some(id))
+    }
+
+    fn dequeue_entry(&self, id: &Digest) -> StorageResult<()> {
+        let sent = self.get_sent_draft(id)?;
+        sent.map_or(Ok(()), |sent| self.delete::<QueuedNote>(&sent.draft.id).map(drop))
+    }
+
+    /// Makes the note of entry `id`, which will never appear, a queued draft again.
+    fn requeue_entry(&self, id: Digest) -> StorageResult<()> {
+        let draft_id = self.revert_entry(&id)?;
+        draft_id.map_or(Ok(()), |id| self.clear_send_marks(&id))
+    }
+}

@@ -1,0 +1,344 @@
+//! The one upload of a sync: a queued note, or padding.
+//!
+//! Each step on the wire starts at a time that follows from earlier steps on the wire. A note that is not
+//! ready by then waits for the next sync, so neither its work nor its commit shows. See journal/one-sync-shape.md.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use qcf_protocol::{
+    Digest,
+    mixing::{ManifestQuery, MixingSlot, SentSubmission, compute_work_expiry_ms},
+};
+use tokio::{
+    sync::{oneshot, watch},
+    time::{Instant, sleep_until, timeout, timeout_at},
+};
+
+use super::sync_store::{
+    LastBeacon, SlotResult, StartedUpload, SyncState, UnconfirmedUpload, UploadEnd, UploadTerms,
+};
+use crate::{
+    Client, InputError, ProfileError, SyncDifference,
+    core::{FreshTerms, Operation, Outcome, RoundTrips, Traffic, WorkPool},
+    read::has_slow_link,
+};
+
+/// The time that every sync leaves for sealing a note, and for its own commit and that of its read.
+const COMMIT_TIME: Duration = Duration::from_secs(2);
+/// A sync waits this long at most for its downloads, whose pace the sealing of a note could change.
+const MAX_DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
+/// The same on a slow link, where the upload and a download would both miss their timeouts.
+const MAX_SLOW_DOWNLOAD_WAIT: Duration = Duration::from_secs(60);
+/// The work window for each unit of difficulty: 13 s by default, or three times what a server core needs.
+const WORK_TIME_PER_EVALUATION: Duration = Duration::from_micros(400);
+/// Every sync has a work window if one of this length suffices, as on a local cluster.
+const MIN_WORK_WINDOW: Duration = Duration::from_millis(500);
+/// What a time budget must leave for the upload and its response.
+const UPLOAD_TIME: RoundTrips = RoundTrips(20);
+/// A sync downloads the manifests of an unconfirmed upload for this long, and the next one continues.
+const MAX_MANIFEST_TIME: Duration = Duration::from_secs(60);
+
+/// What the upload of a sync has done.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct SyncUpload {
+    /// Whether a server has answered the upload, be it a note or padding.
+    pub is_confirmed: bool,
+    /// The outbox entries of the queued notes that the servers are now known to have accepted.
+    pub accepted_ids: Vec<Digest>,
+    /// The queued notes that are not accepted yet, with one whose upload is unconfirmed.
+    pub queued_count: usize,
+    /// Why the next of those has not been accepted in this sync.
+    pub delay: Option<QueueDelay>,
+    /// The drafts that can no longer be sent, and have left the queue.
+    pub rejected_drafts: Vec<(Digest, InputError)>,
+    /// See [`Profile::list_sync_differences`](crate::Profile::list_sync_differences).
+    pub differences: Vec<SyncDifference>,
+    pub(crate) traffic: Traffic,
+}
+
+/// Why a queued note waits for a later sync. `Display` says that in English.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum QueueDelay {
+    /// A sync sends one note.
+    Turn,
+    Work,
+    EarlierUpload,
+    NoMailbox,
+    NoSlot,
+    Network,
+    TimeBudget,
+    Storage,
+}
+
+/// The other downloads of a sync. Each holds a receiver until its last connection has closed.
+#[derive(Default)]
+pub(crate) struct DownloadGuards {
+    pub read: watch::Sender<()>,
+    pub collection: watch::Sender<()>,
+}
+
+/// One call of [`Client::run_sync_upload`].
+struct UploadCall<'a> {
+    client: &'a Client,
+    deadline: Instant,
+    download_guards: &'a DownloadGuards,
+    report: Mutex<SyncUpload>,
+}
+
+impl DownloadGuards {
+    async fn wait_for_all(&self) {
+        tokio::join!(self.read.closed(), self.collection.closed());
+    }
+}
+
+impl fmt::Display for QueueDelay {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Turn => "each sync sends one note",
+            Self::Work => {
+                "its proof of work was not ready, and is done after the connections have closed"
+            }
+            Self::EarlierUpload => "the outcome of an earlier upload is not known yet",
+            Self::NoMailbox => "the mailbox for its replies is not ready yet",
+            Self::NoSlot => "the servers offer no slot for it now",
+            Self::Network => "no server has answered, or the relay has deferred the sync",
+            Self::TimeBudget => "the time budget was too short for an upload",
+            Self::Storage => "the profile could not be written in time",
+        })
+    }
+}
+
+impl Client {
+    /// Makes the upload of a sync, and then does the work for the next queued note, until `deadline`.
+    /// It has no error, which would discard the messages of the sync's read.
+    pub(crate) async fn run_sync_upload(
+        &self,
+        state: SyncState,
+        deadline: Instant,
+        download_guards: &DownloadGuards,
+    ) -> SyncUpload {
+        let call = UploadCall { client: self, deadline, download_guards, report: Mutex::default() };
+        if self.store_transitions_during(Box::pin(call.run_steps(state))).await.is_err() {
+            call.report.lock().delay = Some(QueueDelay::Storage);
+        }
+        call.report.into_inner()
+    }
+
+    /// Adds the state of the profile after the sync to `report`.
+    pub(crate) async fn complete_sync_upload(&self, mut report: SyncUpload) -> SyncUpload {
+        let state = self.profile.run_blocking(|profile| {
+            Ok::<_, ProfileError>((profile.count_queued_notes()?, profile.list_sync_differences()?))
+        });
+        (report.queued_count, report.differences) = state.await.unwrap_or_default();
+        report.delay = (report.queued_count > 0).then(|| report.delay.unwrap_or(QueueDelay::Turn));
+        report
+    }
+}
+
+impl UploadCall<'_> {
+    async fn run_steps(&self, state: SyncState) -> Result<(), ProfileError> {
+        let (core, profile) = (&self.client.core, &self.client.profile);
+        if !core.get_network().get_config().parameters.has_server_mixing {
+            self.record_delay(Some(QueueDelay::NoSlot));
+            return Ok(());
+        }
+        let SyncState { last_beacon, abandoned_upload } = state;
+        // One server at a time, since a lying one can tell a note from padding.
+        let operation = core.start_operation().with_hedge_width(1);
+        let Ok(Ok(terms)) = timeout_at(self.deadline, operation.get_sync_terms()).await else {
+            self.close_connection(operation);
+            self.record_delay(Some(QueueDelay::Network));
+            return Ok(());
+        };
+        self.wait_for_downloads(&operation).await;
+        let (terms, work_end, upload_time) = self.schedule_upload(&operation, terms, last_beacon);
+
+        let (sender, receiver) = oneshot::channel();
+        let commit = async {
+            let started = self.start_upload(&terms, work_end).await?;
+            if started.lock.is_some() {
+                let _ = sender.send(started.entry.as_ref().map(|(_, sent)| sent.clone()));
+            }
+            Ok::<_, ProfileError>(started)
+        };
+        let use_network = async {
+            sleep_until(upload_time).await;
+            let end = self.upload_once(operation, &terms, receiver).await;
+            let time_ms = terms.terms.checkpoint.estimate_time_ms();
+            match abandoned_upload.filter(|upload| upload.slot.end_ms <= time_ms) {
+                Some(upload) => (end, Some((upload.id, self.read_slot(upload, time_ms).await))),
+                None => (end, None),
+            }
+        };
+        let (started, (end, resolution)) = tokio::join!(commit, use_network);
+
+        let mut started = started?;
+        let is_late = started.entry.is_some() && matches!(end, UploadEnd::NeverLeft);
+        self.record_delay(is_late.then_some(QueueDelay::Storage).or(started.delay));
+        self.report.lock().rejected_drafts = std::mem::take(&mut started.rejected_drafts);
+        let beacon = LastBeacon(terms.terms.get_beacon().number);
+        let accepted_ids = profile.run_blocking(move |profile| {
+            profile.write(|transaction| {
+                transaction.put(&beacon)?;
+                let accepted_id = transaction.finish_upload(&started, end)?;
+                let resolved =
+                    resolution.map(|(id, result)| transaction.resolve_upload(id, result));
+                Ok([accepted_id, resolved.transpose()?.flatten()])
+            })
+        });
+        let accepted_ids = accepted_ids.await?.into_iter().flatten().collect();
+        self.report.lock().accepted_ids = accepted_ids;
+
+        match self.solve_work(&terms, self.deadline).await? {
+            work if work.is_empty() => Ok(()),
+            work => profile.run_blocking(move |it| it.write(|it| it.add_work(work))).await,
+        }
+    }
+
+    /// Returns the terms with the upload's slots, the end of the work window, and the time of the upload.
+    /// Without a slot or enough time, the upload is padding that leaves at once.
+    fn schedule_upload(
+        &self,
+        operation: &Operation,
+        terms: FreshTerms,
+        last_beacon: Option<LastBeacon>,
+    ) -> (UploadTerms, Instant, Instant) {
+        let start = Instant::now();
+        let spare_time = self.deadline.checked_duration_since(start + get_reserved_time(operation));
+        let first_slot = terms.list_slots(operation, start + COMMIT_TIME).first().map(|it| it.slot);
+        let window = first_slot.map(|slot| select_work_window(&slot, last_beacon));
+        let work_end = start + window.min(spare_time).unwrap_or_default();
+        let mut slot_keys = terms.list_slots(operation, work_end + COMMIT_TIME);
+        slot_keys.retain(|_| spare_time.is_some());
+        let delay = spare_time.map_or(QueueDelay::TimeBudget, |_| QueueDelay::NoSlot);
+        self.record_delay(slot_keys.is_empty().then_some(delay));
+        let upload_time = if slot_keys.is_empty() { start } else { work_end + COMMIT_TIME };
+        (UploadTerms { terms: Arc::new(terms), slot_keys }, work_end, upload_time)
+    }
+
+    async fn start_upload(
+        &self,
+        terms: &UploadTerms,
+        work_end: Instant,
+    ) -> Result<StartedUpload, ProfileError> {
+        if terms.slot_keys.is_empty() {
+            return Ok(StartedUpload::default());
+        }
+        let work = self.solve_work(terms, work_end).await?;
+        // The read's commit, which opens a new profile's mailbox, has this much time to go first.
+        sleep_until(work_end).await;
+        let (client, terms) = (self.client.clone(), terms.clone());
+        let commit = self.client.profile.run_blocking(move |profile| {
+            profile.write(|transaction| {
+                transaction.store_network(terms.terms.checkpoint.get_network())?;
+                transaction.add_work(work)?;
+                transaction.start_upload(&client, &terms)
+            })
+        });
+        commit.await
+    }
+
+    /// Uploads what `stored` has by now, or else padding, and closes the connection.
+    async fn upload_once(
+        &self,
+        operation: Operation,
+        terms: &UploadTerms,
+        mut stored: oneshot::Receiver<Option<SentSubmission>>,
+    ) -> UploadEnd {
+        // The device may have slept beyond the slot.
+        let time_ms = terms.terms.checkpoint.estimate_time_ms();
+        let is_open = terms.slot_keys.first().is_some_and(|it| time_ms < it.slot.end_ms);
+        let stored = stored.try_recv().ok().filter(|_| is_open);
+        let upload = operation.upload_padded(stored.as_ref().and_then(Option::as_ref));
+        let result = timeout_at(self.deadline, upload).await;
+        self.close_connection(operation);
+        let is_confirmed = matches!(result, Ok(Ok(_)));
+        self.report.lock().is_confirmed = is_confirmed;
+        self.record_delay((!is_confirmed).then_some(QueueDelay::Network));
+        match result {
+            _ if stored.is_none() => UploadEnd::NeverLeft,
+            Ok(Ok(accepted)) => UploadEnd::Confirmed(accepted.map(Box::new)),
+            Ok(Err(error)) if !error.was_sent => UploadEnd::NeverLeft,
+            Ok(Err(_)) | Err(_) => UploadEnd::Unconfirmed,
+        }
+    }
+
+    /// Downloads the manifests of the slot of `upload`, on a connection of its own.
+    async fn read_slot(&self, upload: UnconfirmedUpload, time_ms: u64) -> SlotResult {
+        let query = ManifestQuery { slot: upload.slot, first_index: 0, last_index: u16::MAX };
+        let (operation, progress) =
+            (self.client.core.start_operation(), Mutex::new(upload.progress));
+        let download = operation.download_manifest(&query, time_ms, &progress);
+        let result =
+            timeout_at(self.deadline.min(Instant::now() + MAX_MANIFEST_TIME), download).await;
+        self.close_connection(operation);
+        match result {
+            Ok(Ok(Ok(manifest))) => SlotResult::Finished(Box::new(manifest)),
+            Ok(Ok(Err(Outcome::Unresolvable))) => SlotResult::Deleted,
+            _ => SlotResult::Unfinished(progress.into_inner()),
+        }
+    }
+
+    /// Returns as much of the work that the next queued note lacks as is done by `end`. It takes all cores, so
+    /// it starts after the downloads.
+    async fn solve_work(
+        &self,
+        terms: &UploadTerms,
+        end: Instant,
+    ) -> Result<WorkPool, ProfileError> {
+        let mut new_work = WorkPool::default();
+        if end <= Instant::now() || terms.slot_keys.is_empty() {
+            return Ok(new_work);
+        }
+        let solve = async {
+            self.download_guards.wait_for_all().await;
+            let load_work = self.client.profile.run_blocking(|it| it.read(|it| it.load_work()));
+            let (stored_work, count) = load_work.await?;
+            new_work.solve_missing(&stored_work, &terms.terms, &terms.slot_keys, count).await;
+            Ok::<_, ProfileError>(())
+        };
+        timeout_at(end, solve).await.unwrap_or(Ok(()))?;
+        Ok(new_work)
+    }
+
+    /// Leaves the time for the upload, whatever the downloads do.
+    async fn wait_for_downloads(&self, operation: &Operation) {
+        let spare_time =
+            (self.deadline - Instant::now()).saturating_sub(get_reserved_time(operation));
+        let (guards, max_wait) = (self.download_guards, spare_time / 2);
+        let _ = match has_slow_link(operation) {
+            true => timeout(MAX_SLOW_DOWNLOAD_WAIT.min(max_wait), guards.wait_for_all()).await,
+            false => timeout(MAX_DOWNLOAD_WAIT.min(max_wait), guards.read.closed()).await,
+        };
+    }
+
+    fn close_connection(&self, operation: Operation) {
+        self.report.lock().traffic += operation.get_traffic();
+    }
+
+    /// Keeps the first cause.
+    fn record_delay(&self, delay: Option<QueueDelay>) {
+        let mut report = self.report.lock();
+        report.delay = report.delay.or(delay);
+    }
+}
+
+/// Returns the time from the end of the work window to the upload's response.
+fn get_reserved_time(operation: &Operation) -> Duration {
+    COMMIT_TIME + operation.get_delay(UPLOAD_TIME)
+}
+
+/// Returns how long a sync waits for work before its upload, with a queued note or without. A device that
+/// syncs too rarely for its work to last until the next sync could otherwise never send.
+fn select_work_window(slot: &MixingSlot, last_beacon: Option<LastBeacon>) -> Duration {
+    let window = WORK_TIME_PER_EVALUATION * slot.record_difficulty;
+    match last_beacon {
+        _ if window <= MIN_WORK_WINDOW => MIN_WORK_WINDOW,
+        Some(LastBeacon(number)) if compute_work_expiry_ms(number) < slot.end_ms => window,
+        _ => Duration::ZERO,
+    }
+}

@@ -1,0 +1,99 @@
+//! The queue, and the syncs that send it.
+
+use std::time::Duration;
+
+use axum::response::{IntoResponse, Redirect};
+use maud::{Markup, html};
+use qcf_client::{Draft, FetchOptions};
+
+use super::{
+    AppState, IdQuery, Query,
+    write::{render_draft_list, render_draft_title},
+};
+use crate::{
+    describe_send::describe_upload,
+    ui::{
+        drafts::Feedback,
+        format::render_note,
+        layout::{PageError, PageResult, Tone, render_action, render_banner},
+    },
+};
+
+/// The browser waits for the sync, and the work of a long note continues in the next one.
+const SYNC_TIME_BUDGET: Duration = Duration::from_secs(30);
+const SYNC_TEXT: &str = "A sync sends one queued note, usually the second sync after you have queued it. It looks \
+    the same with a note and without, so run `qcf sync` on a timer, also when nothing is queued. A sync at an \
+    unusual time can draw attention.";
+
+/// On a task of its own, since a sync that is cut off leaves its upload unconfirmed.
+pub async fn run_sync(app: AppState) -> PageResult {
+    let task = tokio::spawn(async move {
+        let options = FetchOptions::default().with_time_budget(SYNC_TIME_BUDGET);
+        let text = match app.client.sync(&options).await {
+            Ok(report) => {
+                let sentences = report.upload.iter().flat_map(describe_upload);
+                sentences.fold("The sync has ended.".to_owned(), |text, it| text + " " + &it)
+            }
+            Err(error) => format!("The sync has failed: {error}. Queued notes wait for the next."),
+        };
+        *app.sync_result.lock() = Some(text);
+    });
+    task.await?;
+    Ok(Redirect::to("sent").into_response())
+}
+
+/// Collects the receipts of the queued notes, and returns to entry `id`.
+pub async fn collect_receipts(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
+    app.client.collect_all_receipts().await?;
+    Ok(Redirect::to(&format!("record?id={id}")).into_response())
+}
+
+/// Removes the queued drafts from `drafts`, and returns them.
+pub async fn take_queued_drafts(
+    app: &AppState,
+    drafts: &mut Vec<(Draft, bool)>,
+) -> Result<Vec<Draft>, PageError> {
+    let queued_drafts = app.use_profile(|profile| Ok(profile.list_queued_drafts()?)).await?;
+    let taken = drafts.extract_if(.., |(draft, _)| queued_drafts.contains(draft));
+    Ok(taken.map(|(draft, _)| draft).collect())
+}
+
+/// Renders nothing for a profile that has neither a queue nor a sync of this page.
+pub async fn render_queue(app: &AppState) -> Result<Markup, PageError> {
+    let state = app.use_profile(|profile| {
+        Ok((
+            profile.list_queued_drafts()?,
+            profile.count_queued_notes()?,
+            profile.list_sync_differences()?,
+        ))
+    });
+    let (drafts, queued_count, differences) = state.await?;
+    let sync_result = app.sync_result.lock().clone();
+    Ok(html! {
+        @if queued_count > 0 || sync_result.is_some() {
+            (render_draft_list("Queued: open one to cancel it", &drafts))
+            @if let Some(text) = sync_result { (render_banner(Tone::Neutral, &text)) }
+            @for difference in differences { (render_banner(Tone::Caution, &difference.to_string())) }
+            p.hint { (SYNC_TEXT) }
+            (render_action("sync", "Sync now"))
+        }
+    })
+}
+
+/// It has no editor, since an edit would take the draft out of the queue.
+pub fn render_queued_draft(app: &AppState, draft: &Draft) -> Markup {
+    html! {
+        .heading { h1.compact { (render_draft_title(draft)) } }
+        p.status role="status" { "Queued. Nothing has left this device. " (SYNC_TEXT) }
+        @if let Some(Feedback::Problem(text)) = app.drafts.get_feedback(&draft.id) {
+            (render_banner(Tone::Caution, &text))
+        }
+        article.card { (render_note(&draft.note)) }
+        .row {
+            (render_action("sync", "Sync now"))
+            form method="post" action={ "delete-draft?id=" (draft.id) } {
+                button.secondary name="is_cancellation" value="true" { "Cancel and delete" }
+            }
+        }
+    }
+}

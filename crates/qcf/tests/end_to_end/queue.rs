@@ -1,0 +1,87 @@
+//! `qcf send --queue`, and the syncs that send its notes.
+
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{TestClient, TestCluster, wait_until},
+    ui::TestUi,
+};
+
+const REPORTER: &str = "reporter@example.org";
+
+/// [`TestCluster::start_all`] brings its clients online.
+fn launch_without_relays() -> TestCluster {
+    let cluster = TestCluster::launch(4);
+    cluster.list_relays().iter().for_each(|relay| relay.kill().unwrap());
+    cluster
+}
+
+fn queue_note(client: &TestClient, address: &str, note: &str) -> Value {
+    let result = client.run(&["send", address, "--queue", "--note", note]).expect_json(0);
+    assert_eq!(result["outcome"], "queued");
+    result
+}
+
+#[test]
+fn queued_note_waits_offline_and_leaves_with_a_later_sync() {
+    let cluster = launch_without_relays();
+    let [reporter, source, reader] =
+        ["reporter", "source", "reader"].map(|it| cluster.create_client(it));
+    assert_eq!(queue_note(&source, REPORTER, "kept")["stands_out"], false);
+    let cancelled = queue_note(&source, "other@example.org", "cancelled");
+    assert_eq!(cancelled["stands_out"], true);
+    source.run(&["delete", cancelled["draft_id"].as_str().unwrap()]).expect_json(0);
+    let drafts = source.run(&["outbox"]).expect_json(0)["drafts"].take();
+    assert_eq!(
+        (&drafts[0]["note"], &drafts[0]["is_queued"], &drafts[1]),
+        (&json!("kept"), &json!(true), &Value::Null)
+    );
+
+    cluster.start_all();
+    reporter.register(REPORTER);
+    assert_eq!(reader.run(&["sync"]).expect_json(0)["upload"]["is_confirmed"], true);
+    wait_until("a sync has sent the note", || {
+        let sync = source.run(&["sync"]).expect_json(0);
+        assert_eq!(
+            (sync["checks"].as_array().unwrap().len(), &sync["stands_out"]),
+            (1, &json!(false))
+        );
+        sync["upload"]["queued_count"] == 0
+    });
+    let mut notes = Vec::new();
+    wait_until("the reporter has the note", || {
+        notes = reporter.fetch_notes();
+        !notes.is_empty()
+    });
+    assert_eq!(notes, ["kept"]);
+    let get_entry = |arguments: &[&str]| source.run(arguments).expect_json(0)["entries"][0].take();
+    let entry = get_entry(&["outbox"]);
+    assert_eq!((&entry["outcome"], &entry["is_accepted"]), (&json!("unknown"), &json!(true)));
+    wait_until("the receipt is collected", || {
+        get_entry(&["outbox", "--collect"])["outcome"] == "saved"
+    });
+}
+
+#[test]
+fn page_queues_lists_cancels_and_syncs() {
+    let cluster = launch_without_relays();
+    let source = cluster.create_client("source");
+    let ui = TestUi::launch(&source);
+    let queue_form = |note| ui.submit_draft(&format!("address={REPORTER}&note={note}&queue=true"));
+    queue_form("kept").expect(200, "Queued. Nothing has left this device.");
+    let page = queue_form("cancelled");
+    let cancel_action = format!("delete-draft?id={}", page.find_between("delete-draft?id=", "\""));
+    ui.get("sent").expect(200, "cancelled");
+    ui.post(&cancel_action, "is_cancellation=true").expect(303, "location: cancelled");
+    queue_form("").expect(200, "Queue anyway");
+
+    cluster.start_all();
+    wait_until("a sync has sent the note", || {
+        ui.post("sync", "").expect(303, "location: sent");
+        ui.get("sent").text.contains("Sent a queued note")
+    });
+    let entries = source.run(&["outbox"]).expect_json(0)["entries"].take();
+    assert_eq!((&entries[0]["note"], &entries[1]), (&json!("kept"), &Value::Null));
+    let page = ui.get(&format!("record?id={}", entries[0]["id"].as_str().unwrap()));
+    page.expect(200, "Collect the receipt");
+}
