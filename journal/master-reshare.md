@@ -44,4 +44,7 @@ The price is multiplications in G2. The verifier's scalars are public, so it use
 
 **Two approved proposals.** If the latest posted one won, liars could alternate them for days. If a displaced one could never return, they could spend an old proposal to kill the retry. The later expiry wins, which needs no memory, and operators can always outbid.
 
+**Each attempt has its own key file.** The first version kept one for each proposal. A server that replays blocks meets the attempt without proofs again, and would have overwritten the share that it had confirmed later,
+whose ciphertexts the result no longer holds. A reading of the code found that, and `keys_of_an_earlier_attempt_do_not_replace_those_of_a_later_one` failed before the fix.
+
 **Not fixed.** A smaller pending roster still has a lower threshold for the mixing keys before its handover. The reshare of those keys did not change.

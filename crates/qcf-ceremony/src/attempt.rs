@@ -104,10 +104,6 @@ impl Attempt {
         bytes.map(|bytes| decode_signing_key(self.path.join(SIGNING_KEY_FILE), &bytes)).transpose()
     }
 
-    pub fn erase_keys(&self) -> Result<(), Error> {
-        Ok(self.get_file(KEY_FILE).erase()?)
-    }
-
     pub fn has_damaged_keys(&self) -> Result<bool, Error> {
         Ok(self.get_file(KEY_FILE).is_damaged()?)
     }

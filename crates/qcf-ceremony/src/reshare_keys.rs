@@ -40,7 +40,8 @@ impl KeyDirectory {
         self.search_signing_key(public_key)
     }
 
-    /// Stores the result of the reshare of `terms`. It replaces every other as the pending handover.
+    /// Stores the result of the reshare of `terms`. It replaces every other as the pending handover, and
+    /// overwrites none: a server that replays blocks meets earlier attempts again.
     pub fn save_roster_keys(
         &self,
         terms: &Terms,
@@ -48,13 +49,8 @@ impl KeyDirectory {
         keys: &RosterKeys,
     ) -> Result<(), Error> {
         let _lock = self.acquire_lock()?;
-        let attempt = self.create_attempt(roster.version, terms.proposal_digest)?;
+        let attempt = self.create_attempt(roster.version, roster.compute_digest())?;
         attempt.store_terms(terms)?;
-        // An earlier attempt of this reshare may have stored a share of another polynomial.
-        if omit_damaged(attempt.load_keys())?.is_none_or(|(stored, _)| stored != *roster) {
-            attempt.store_signing_key(&keys.signing_key)?;
-            attempt.erase_keys()?;
-        }
         attempt.store_keys(roster, keys)?;
         for (_, other) in self.list_attempts(|version| version == roster.version)? {
             other.erase_consent()?;
@@ -63,10 +59,9 @@ impl KeyDirectory {
     }
 
     /// Returns whether [`Self::save_roster_keys`] has completed, and the keys are intact.
-    pub fn has_saved_keys(&self, terms: &Terms, roster: &Roster) -> Result<bool, Error> {
-        let attempt = self.get_attempt(roster.version, terms.proposal_digest);
-        let stored = omit_damaged(attempt.load_keys())?;
-        Ok(attempt.has_consent()? && stored.is_some_and(|(stored, _)| stored == *roster))
+    pub fn has_saved_keys(&self, roster: &Roster) -> Result<bool, Error> {
+        let attempt = self.get_attempt(roster.version, roster.compute_digest());
+        Ok(attempt.has_consent()? && omit_damaged(attempt.load_keys())?.is_some())
     }
 
     /// While a proposal is abandoned, this server posts no step for it, connects to none of its

@@ -105,8 +105,8 @@ impl KeySource for SimulatedKeys {
         Ok(keys.find(|key| key.get_public_key() == *public_key).cloned())
     }
 
-    fn has_saved_keys(&self, _: &Terms, roster: &Roster) -> anyhow::Result<bool> {
-        Ok(self.files.lock().reshared_keys.iter().any(|(stored, _)| stored == roster))
+    fn has_saved_keys(&self, roster: &Roster) -> anyhow::Result<bool> {
+        Ok(self.files.lock().reshared_keys.last().is_some_and(|(stored, _)| stored == roster))
     }
 
     fn save_roster_keys(

@@ -57,10 +57,10 @@ fn member_that_missed_the_handover_erases_its_old_share_and_keeps_the_key_that_o
             assert!(server.keys.find_signing_key(&listed.get_public_key()).unwrap().is_some());
         }
         let keys = RosterKeys { signing_key: listed.clone(), share: [7; 32].into() };
-        assert!(!server.keys.has_saved_keys(&terms, &roster).unwrap());
+        assert!(!server.keys.has_saved_keys(&roster).unwrap());
         server.keys.save_roster_keys(&terms, &roster, &keys).unwrap();
         server.keys.erase_retired_keys(&roster).unwrap();
-        assert!(server.keys.has_saved_keys(&terms, &roster).unwrap());
+        assert!(server.keys.has_saved_keys(&roster).unwrap());
         assert!(!server.list_key_files().iter().any(|path| path.ends_with("signing.key")));
 
         roster.version = 3;
@@ -149,4 +149,23 @@ fn no_change_is_built_without_a_quorum_of_current_operators() {
     let unproven =
         ChangeFile::propose(&network, 0, proposal.parameters, proposal.descriptors, Vec::new());
     assert_error(unproven, "server-4 has no proofs of possession");
+}
+
+/// A server that replays blocks meets the earlier attempt again. The ledger then has no ciphertext left
+/// for the share that it has confirmed.
+#[test]
+fn keys_of_an_earlier_attempt_do_not_replace_those_of_a_later_one() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let (server, file) = (&servers[0], propose_roster(&network, &servers).unwrap());
+    let earlier = run_reshare(&network, &file, &servers);
+    let mut later = earlier.clone();
+    later.polynomial.swap(1, 2);
+    let earlier_keys = server.keys.load_roster_keys(&earlier).unwrap().unwrap();
+    let later_keys = RosterKeys { share: [7; 32].into(), ..earlier_keys.clone() };
+    server.keys.save_roster_keys(&get_terms(&file), &later, &later_keys).unwrap();
+    server.keys.save_roster_keys(&get_terms(&file), &earlier, &earlier_keys).unwrap();
+    server.keys.erase_retired_keys(&later).unwrap();
+    assert!(server.keys.load_roster_keys(&later).unwrap().is_some());
+    assert!(!server.has_on_disk(&earlier_keys.share));
 }

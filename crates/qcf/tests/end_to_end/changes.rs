@@ -572,7 +572,7 @@ fn new_server_that_no_peer_accepts_erases_the_share_of_an_expired_reshare() {
     wait_until("the continuing servers have erased the expired reshare", || {
         (0..3).all(|index| count_attempts(index) == 1)
     });
-    assert_eq!(count_attempts(3), 1);
+    assert_eq!(count_attempts(3), 2, "its signing key, and its share");
     cluster.start_server(3).unwrap();
     wait_until("the new server has erased its share", || count_attempts(3) == 0);
 }

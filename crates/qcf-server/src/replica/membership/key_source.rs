@@ -43,7 +43,7 @@ pub trait KeySource: Send + Sync + 'static {
         public_key: &multisig::PublicKeyBytes,
     ) -> anyhow::Result<Option<multisig::SigningKey>>;
 
-    fn has_saved_keys(&self, terms: &Terms, roster: &Roster) -> anyhow::Result<bool>;
+    fn has_saved_keys(&self, roster: &Roster) -> anyhow::Result<bool>;
 
     /// Stores the result of a reshare, which [`Self::refresh_handover`] then returns while it is pending.
     fn save_roster_keys(
@@ -123,8 +123,8 @@ impl KeySource for KeyDirectory {
         Ok(Self::find_signing_key(self, public_key)?)
     }
 
-    fn has_saved_keys(&self, terms: &Terms, roster: &Roster) -> anyhow::Result<bool> {
-        Ok(Self::has_saved_keys(self, terms, roster)?)
+    fn has_saved_keys(&self, roster: &Roster) -> anyhow::Result<bool> {
+        Ok(Self::has_saved_keys(self, roster)?)
     }
 
     fn save_roster_keys(

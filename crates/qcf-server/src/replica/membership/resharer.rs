@@ -149,8 +149,12 @@ impl Resharer {
         dealings: &[(u16, &Dealing)],
     ) -> anyhow::Result<bool> {
         let Some(index) = roster.find_index(&self.identity_key) else { return Ok(false) };
-        if self.keys.has_saved_keys(terms, roster)? {
+        if self.keys.has_saved_keys(roster)? {
             return Ok(true);
+        }
+        // An earlier attempt has become the pending handover while this server replayed blocks.
+        if let Some(keys) = self.keys.load_roster_keys(roster)? {
+            return self.keys.save_roster_keys(terms, roster, &keys).map(|()| true);
         }
         let signing_key =
             self.keys.find_signing_key(&roster.members[usize::from(index)].signing_key)?;

@@ -199,7 +199,7 @@ impl KeySource for FixedKeys {
         unreachable!("no reshare is pending")
     }
 
-    fn has_saved_keys(&self, _: &Terms, _: &Roster) -> anyhow::Result<bool> {
+    fn has_saved_keys(&self, _: &Roster) -> anyhow::Result<bool> {
         unreachable!("no reshare is pending")
     }
 
