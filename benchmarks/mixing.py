@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""Times one large batch on real server processes, with a round trip of 100 ms.
+"""Times the batches of one slot on real server processes, with a round trip of 100 ms.
 
-It prints one JSON object: the time from the batch's close to its receipts, and the CPU
-time of all servers' mixing threads for each row. It fails if the lab finds a violation.
-It needs Linux.
+It prints one JSON object: the time from acceptance to the mailbox, and the CPU time of all
+servers' mixing threads for each row. By default the slot has one batch, nearly all cover.
+It fails if the lab finds a violation, and needs Linux.
 """
 
 import argparse
+import itertools
 import json
+import math
 import os
 import subprocess
 import tempfile
@@ -15,10 +17,11 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-SEND_COUNT = 100
-SLOT_S = 5
 # A compressed slot has 10 minutes of cover, and 2 million users have 2,048 mailboxes.
 COVER_PER_MAILBOX = 4
+ENVELOPES_PER_COVER_ROW = 4
+# The last sends must be accepted before the slot ends.
+SLOT_MARGIN_S = 3
 
 
 def write_trace(options: argparse.Namespace, path: Path) -> None:
@@ -26,10 +29,14 @@ def write_trace(options: argparse.Namespace, path: Path) -> None:
     header, *events = map(json.loads, subprocess.check_output(command).splitlines())
     header |= {
         "users": 2_000_000 * 2**options.mailbox_bits // 2048,
-        "slot_s": SLOT_S,
+        "slot_s": options.duration_s + SLOT_MARGIN_S,
         "compressed_slot": True,
     }
-    sends = [event for event in events if event["op"] == "send"][:SEND_COUNT]
+    templates = itertools.cycle(event for event in events if event["op"] == "send")
+    sends = [
+        next(templates) | {"at_ms": 1000 * index // options.rate}
+        for index in range(options.rate * options.duration_s)
+    ]
     path.write_text("".join(json.dumps(line) + "\n" for line in [header, *sends]))
 
 
@@ -67,6 +74,8 @@ def main() -> None:
         default=12,
         help="the batch has 4 rows of cover for each mailbox",
     )
+    parser.add_argument("--rate", type=int, default=50, help="sends a second")
+    parser.add_argument("--duration-s", type=int, default=2, help="of the sends")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         trace, report_file = Path(name, "trace.jsonl"), Path(name, "report.json")
@@ -80,10 +89,15 @@ def main() -> None:
         if process.returncode != 0:
             raise subprocess.CalledProcessError(process.returncode, command)
         report = json.loads(report_file.read_text())
-    row_count = SEND_COUNT + COVER_PER_MAILBOX * (2**options.mailbox_bits + 1)
+    send_count = options.rate * options.duration_s
+    cover_count = COVER_PER_MAILBOX * (2**options.mailbox_bits + 1)
+    batch_count = math.ceil(send_count / (ENVELOPES_PER_COVER_ROW * cover_count))
+    row_count = send_count + batch_count * cover_count
     result = {
         "row_count": row_count,
-        "duration_s": round(report["submit"]["p50_ms"] / 1000, 1),
+        "batch_count": batch_count,
+        "accept": report["accept"],
+        "delivery": report["delivery"],
         "cpu_ms_per_row": round(1000 * cpu_s / row_count, 1),
         "max_memory_bytes": max(it["max_memory_bytes"] for it in report["servers"]),
     }
