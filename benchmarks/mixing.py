@@ -9,7 +9,6 @@ It fails if the lab finds a violation, and needs Linux.
 import argparse
 import itertools
 import json
-import math
 import os
 import subprocess
 import tempfile
@@ -19,9 +18,8 @@ from pathlib import Path
 
 # A compressed slot has 10 minutes of cover, and 2 million users have 2,048 mailboxes.
 COVER_PER_MAILBOX = 4
-ENVELOPES_PER_COVER_ROW = 4
-# The last sends must be accepted before the slot ends.
-SLOT_MARGIN_S = 3
+# A client takes the next slot during the last 3 s of one, or earlier on a slow link.
+SLOT_MARGIN_S = 10
 
 
 def write_trace(options: argparse.Namespace, path: Path) -> None:
@@ -79,19 +77,21 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         trace, report_file = Path(name, "trace.jsonl"), Path(name, "report.json")
+        history = Path(name, "history.jsonl")
         write_trace(options, trace)
         command = [options.lab, "replay", trace, "--rtt-ms", "100"]
         command += ["--dir", Path(name, "cluster"), "--report", report_file]
-        command += ["--history", Path(name, "history.jsonl")]
+        command += ["--history", history]
         variables = os.environ | {"RAYON_NUM_THREADS": str(options.threads)}
         process = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=variables)
         cpu_s = measure_mixing_cpu_s(process)
         if process.returncode != 0:
             raise subprocess.CalledProcessError(process.returncode, command)
         report = json.loads(report_file.read_text())
+        with history.open() as lines:
+            batch_count = sum('"envelope_count"' in line for line in lines)
     send_count = options.rate * options.duration_s
     cover_count = COVER_PER_MAILBOX * (2**options.mailbox_bits + 1)
-    batch_count = math.ceil(send_count / (ENVELOPES_PER_COVER_ROW * cover_count))
     row_count = send_count + batch_count * cover_count
     result = {
         "row_count": row_count,
