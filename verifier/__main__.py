@@ -6,13 +6,9 @@ from pathlib import Path
 
 from .network import Network
 from .receipt import verify_receipt
-from .record import (
-    compute_record_id,
-    decrypt_record,
-    encode_identity,
-    encode_log,
-)
+from .record import compute_record_id, decrypt_record, encode_log
 from .report import print_report
+from .revocation import Generation, encode_generation_identity
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -24,6 +20,12 @@ def parse_arguments() -> argparse.Namespace:
         "--key-file",
         type=Path,
         help="the recipient's identity key for the record's period, in hexadecimal",
+    )
+    parser.add_argument(
+        "--generation",
+        type=Generation.parse,
+        metavar="TIME_S:NONCE",
+        help="that of the key, if the recipient has revoked devices",
     )
     arguments = parser.parse_args()
     if (arguments.address is None) != (arguments.key_file is None):
@@ -46,7 +48,9 @@ def create_report(arguments: argparse.Namespace) -> dict[str, object]:
         "time_ms": receipt.checkpoint.time_ms,
     }
     if arguments.key_file:
-        identity = encode_identity(network.id, receipt.period, arguments.address)
+        identity = encode_generation_identity(
+            network, receipt.period, arguments.address, arguments.generation
+        )
         key = bytes.fromhex(arguments.key_file.read_text("utf-8-sig"))
         kind, body = decrypt_record(receipt.record, log, identity, key)
         note = body.decode(errors="replace") if kind == "request" else None

@@ -28,6 +28,7 @@ from .slots import (
 
 Table = dict[str, Any]
 DELAY_MARKER = 255
+REVOCATIONS_MARKER = 254
 ARCHIVE_FLAG = 2**31
 FINALIZE_VOTE = b"\x02"
 # The order of the fields in the encoding.
@@ -183,6 +184,9 @@ class Checkpoint:
     def read(cls, reader: Reader) -> Self:
         start = reader.offset
         version, extended_tables = reader.read_integer(1), []
+        if version == REVOCATIONS_MARKER:
+            reader.read_bytes(4 + 32)  # count, digest
+            version = reader.read_integer(1)
         if version == DELAY_MARKER:
             reader.read_bytes(8 + 8)  # delivery_time_ms, deletion_time_ms
             extended_tables = reader.read_list(lambda: reader.read_integer(4))
@@ -394,10 +398,17 @@ def encode_delay(delay: Table) -> bytes:
     )
 
 
+def encode_revocation_head(head: Table) -> bytes:
+    marker = encode_integer(REVOCATIONS_MARKER, 1)
+    return marker + encode_integer(head["count"], 4) + bytes.fromhex(head["digest"])
+
+
 def encode_checkpoint(checkpoint: Table) -> bytes:
     header, certificate = checkpoint["header"], checkpoint["certificate"]
+    head = header.get("revocations")
     return (
-        (encode_delay(header["delay"]) if "delay" in header else b"")
+        (encode_revocation_head(head) if head else b"")
+        + (encode_delay(header["delay"]) if "delay" in header else b"")
         + encode_integer(header["version"], 1)
         + b"".join(encode_integer(header[name], 8) for name in HEADER_INTEGER_FIELDS)
         + b"".join(bytes.fromhex(header[name]) for name in HEADER_DIGEST_FIELDS)

@@ -28,6 +28,12 @@ from .record import (
     encode_identity,
     encode_log,
 )
+from .revocation import (
+    Generation,
+    compute_list_digest,
+    encode_entry,
+    encode_generation_identity,
+)
 
 DIRECTORY = Path(__file__).parent.parent / "vectors"
 NETWORK_FILE = (DIRECTORY / "network.toml").read_text("utf-8")
@@ -71,6 +77,26 @@ class VectorTest(unittest.TestCase):
             self.assertEqual(identity.hex(), case["identity"])
             self.assertEqual(point.hex(), case["point"])
             self.assertEqual(NETWORK.get_mailbox(period, address), case["mailbox"])
+
+    def test_revocations(self) -> None:
+        entries = []
+        for case in load_cases("revocations"):
+            address, device_key = case["address"], bytes.fromhex(case["device_key"])
+            generation = Generation.derive(device_key, case["time_s"])
+            self.assertEqual(generation.nonce, case["nonce"])
+            self.assertEqual(generation.get_last_period(NETWORK), case["last_period"])
+            for period, expected in case["identities"].items():
+                identity = encode_generation_identity(
+                    NETWORK, int(period), address, generation
+                )
+                self.assertEqual(identity.hex(), expected)
+            entries.append(encode_entry(NETWORK, address, generation))
+            head = {"count": len(entries), "digest": compute_list_digest(entries).hex()}
+            self.assertEqual(case["checkpoint"]["header"]["revocations"], head)
+            encoding = encode_checkpoint(case["checkpoint"])
+            self.assertEqual(encoding.hex(), case["checkpoint_encoding"])
+            vote = Checkpoint.read(Reader(encoding)).vote
+            self.assertEqual(vote[-32:].hex(), case["header_digest"])
 
     def test_periods(self) -> None:
         for case in load_cases("periods"):

@@ -106,9 +106,13 @@ class Client:
         return self.directory / f"{self.name}.codename"
 
     def register(
-        self, address: str | None = None, kill_after_s: float | None = None
+        self,
+        address: str | None = None,
+        kill_after_s: float | None = None,
+        is_revoking: bool = False,
     ) -> Command:
         arguments = [address or self.address, "--maildir-root", str(self.maildir_root)]
+        arguments += ["--revoke-others", "--yes"] if is_revoking else []
         return self.run("register", [*arguments, "--timeout-s", "120"], kill_after_s)
 
     def send(

@@ -55,6 +55,9 @@ class History:
         for command in self.commands:
             self._commands_by_profile[command.profile].append(command)
         self.profiles = list(self._commands_by_profile)
+        self.revocations = [
+            item for item in self.commands if "--revoke-others" in item.arguments
+        ]
         self.submissions = {
             str(command.get_option("--note")): command
             for command in self.commands
@@ -150,6 +153,39 @@ class History:
         return self.is_reply(submission) or any(
             item.output["first_period"] <= period for item in registrations
         )
+
+    def find_revocation(self, command: Command) -> Command | None:
+        """Returns a revocation that had certainly cut off the profile of `command` throughout."""
+        own = self._list_registrations(command.profile, command.end_s)
+        return next(
+            (
+                item
+                for item in self._list_revocations(own)
+                if item.exit_code == 0
+                and max(x.end_s for x in own) < item.start_s
+                and item.end_s < command.start_s
+            ),
+            None,
+        )
+
+    def may_be_revoked(self, command: Command, time_s: float) -> bool:
+        """Returns whether the keys that `command` has used can be revoked by `time_s`."""
+        own = self._list_registrations(command.profile, command.end_s)
+        finished = [x for x in own if x.exit_code == 0 and x.end_s < command.start_s]
+        start_s = max((item.start_s for item in finished), default=0)
+        return any(
+            item.end_s > start_s and item.start_s < time_s and item not in finished
+            for item in self._list_revocations(own)
+        )
+
+    def _list_registrations(self, profile: str, time_s: float) -> list[Command]:
+        commands = self._commands_by_profile[profile]
+        return [x for x in commands if x.name == "register" and x.start_s < time_s]
+
+    def _list_revocations(self, registrations: list[Command]) -> list[Command]:
+        """Returns those of the address of `registrations`, the failed ones included."""
+        addresses = {item.arguments[0] for item in registrations}
+        return [item for item in self.revocations if item.arguments[0] in addresses]
 
     def find_reply_mailbox(self, submission: Command) -> str | None:
         """Returns the `request_id` of the mailbox, or None for the recipient's own mailbox."""

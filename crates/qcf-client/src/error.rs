@@ -59,6 +59,8 @@ pub enum InputError {
     NotRegistered,
     #[error("the profile's registration has run out; register the address again")]
     RegistrationExpired,
+    #[error("another device of the address has revoked this one; register the address again")]
+    DeviceRevoked,
     #[error("the profile is registered to another address; use one profile for each address")]
     OtherAddress,
     #[error("the profile has no mailbox to fetch; register an address or send a request first")]

@@ -66,6 +66,11 @@ pub enum KeyStatus {
     },
     /// New requests cannot be read.
     Expired,
+    /// Another device revoked this one at this agreed time. It reads nothing that is sent to the address
+    /// until it registers again.
+    Revoked {
+        time_ms: u64,
+    },
 }
 
 /// Messages that arrived between two agreed times, if there were any, may never be delivered.
@@ -145,6 +150,7 @@ impl From<qcf_client::KeyStatus> for KeyStatus {
             qcf_client::KeyStatus::Valid => Self::Valid,
             qcf_client::KeyStatus::Expiring { end_ms } => Self::Expiring { end_ms },
             qcf_client::KeyStatus::Expired => Self::Expired,
+            qcf_client::KeyStatus::Revoked { time_ms } => Self::Revoked { time_ms },
         }
     }
 }

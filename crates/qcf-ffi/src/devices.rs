@@ -19,6 +19,9 @@ pub struct Device {
     /// The agreed time from which requests are readable by it, which is before its registration.
     #[uniffi(default = None)]
     pub keys_start_ms: Option<u64>,
+    /// Whether a later registration has revoked it. It then needs no warning.
+    #[uniffi(default = false)]
+    pub is_revoked: bool,
 }
 
 #[uniffi::export]
@@ -33,6 +36,7 @@ impl Client {
             keys_end_ms: device.label.keys_end_ms,
             keys_start_ms: device.keys_start_ms,
             is_own: device.is_own,
+            is_revoked: device.is_revoked,
             is_this_profile: device.is_this_profile,
         };
         let devices = self.run_offline(|profile| Ok(profile.list_devices()?)).await?;

@@ -50,9 +50,10 @@ impl From<Error> for QcfError {
         let text = error.to_string();
         match error {
             Error::Profile(error) | Error::Register(RegisterError::Profile(error)) => error.into(),
-            Error::Input(_) | Error::Register(RegisterError::UnlistedDomain(_)) => {
-                Self::InvalidInput(text)
-            }
+            Error::Input(_)
+            | Error::Register(
+                RegisterError::UnlistedDomain(_) | RegisterError::UnconfirmedRevocation,
+            ) => Self::InvalidInput(text),
             Error::Timeout(_) | Error::Register(RegisterError::Timeout(_)) => {
                 Self::Unreachable(text)
             }

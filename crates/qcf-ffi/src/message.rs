@@ -37,6 +37,10 @@ pub struct Message {
     /// For a follow-up in a thread in which this profile had replied. Show it beside the note.
     #[uniffi(default = None)]
     pub answered_reply: Option<AnsweredReply>,
+    /// The address that a named request claims, if it comes from a revoked device. It then has no
+    /// `sender`. Warn the user: whoever holds that device may have written it.
+    #[uniffi(default = None)]
+    pub revoked_sender: Option<String>,
 }
 
 /// What a follow-up answers, by the word of its sender.
@@ -169,6 +173,7 @@ impl From<qcf_client::Message> for Message {
     fn from(message: qcf_client::Message) -> Self {
         Self {
             sender_warning: message.find_sender_hint().map(|hint| hint.to_string()),
+            revoked_sender: message.revoked_sender.as_ref().map(format_address),
             id: message.id.to_string(),
             period: message.log.period,
             mailbox: message.log.mailbox,

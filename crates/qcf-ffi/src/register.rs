@@ -113,6 +113,12 @@ pub trait RegisterListener: Send + Sync {
     fn on_progress(&self, progress: RegisterProgress);
 }
 
+/// Returns, in English, what the user must know before she revokes her other devices.
+#[uniffi::export]
+pub fn get_revocation_warning() -> String {
+    register::REVOCATION_WARNING.to_owned()
+}
+
 #[uniffi::export]
 impl Client {
     /// Registers `address`, or renews its keys. After an error or a cancellation, a call within a
@@ -120,7 +126,10 @@ impl Client {
     ///
     /// `resend` has the missing codes mailed again, and `restart` discards the unfinished
     /// registration. `timeout_s` limits the wait for mail, by default to 15 minutes.
-    #[uniffi::method(default(resend = false, restart = false, timeout_s = None, device_name = None))]
+    ///
+    /// `revoke_others` cuts off every other device of the address. Have the user confirm
+    /// `get_revocation_warning` first, and pass it to each call that continues this one.
+    #[uniffi::method(default(resend = false, restart = false, timeout_s = None, device_name = None, revoke_others = false))]
     #[expect(clippy::too_many_arguments, reason = "callers name the optional ones")]
     pub async fn register_address(
         &self,
@@ -131,13 +140,19 @@ impl Client {
         restart: bool,
         timeout_s: Option<u32>,
         device_name: Option<String>,
+        revoke_others: bool,
     ) -> Result<Registration> {
         let address = parse_address(&address)?;
         let device_name = device_name.as_deref().map(register::DeviceName::parse).transpose();
         let device_name =
             device_name.map_err(|error| QcfError::from_argument("device_name", error))?;
-        let mut options =
-            RegisterOptions { resend, restart, device_name, ..RegisterOptions::default() };
+        let mut options = RegisterOptions {
+            resend,
+            restart,
+            device_name,
+            revoke_others,
+            ..RegisterOptions::default()
+        };
         if let Some(timeout_s) = timeout_s {
             options.proof_timeout = Duration::from_secs(timeout_s.into());
         }

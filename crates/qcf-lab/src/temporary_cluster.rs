@@ -117,10 +117,18 @@ impl TemporaryCluster {
     }
 
     pub async fn register(&self, client: &Client, address: &Address) -> Result<Registered> {
+        self.register_device(client, address, false).await
+    }
+
+    pub async fn register_device(
+        &self,
+        client: &Client,
+        address: &Address,
+        revoke_others: bool,
+    ) -> Result<Registered> {
         let mut codes = self.watch_maildir(address);
-        Ok(client
-            .register(address, Proof::Challenge(&mut codes), &RegisterOptions::default(), |_| {})
-            .await?)
+        let options = RegisterOptions { revoke_others, ..RegisterOptions::default() };
+        Ok(client.register(address, Proof::Challenge(&mut codes), &options, |_| {}).await?)
     }
 
     pub fn get_mailbox(&self, address: &Address) -> u32 {

@@ -39,8 +39,10 @@ fn create_claim(address: &str, seed: u8, generation: Option<Generation>) -> Clai
 }
 
 fn create_revocation(test: &TestNetwork, claim: &Claim) -> Revocation {
+    let digests = AddressDigests::new(&test.network, &claim.address);
     let mut revocation = Revocation {
-        digests: AddressDigests::new(&test.network, &claim.address),
+        digests,
+        listing_index: digests.find_listing_index(&test.network),
         certificate: test.certify_claim(claim, &claim.encode_token_message(&test.network)),
         difficulty: 2 * DIFFICULTY,
         work: Work([0; 4]),
@@ -81,7 +83,9 @@ fn create_header(test: &TestNetwork, list: &RevocationList) -> Header {
 
 fn compute_price(network: &Network, list: &RevocationList, address: &str) -> Option<u32> {
     let digests = AddressDigests::new(network, &Address::parse(address).unwrap());
-    list.compute_price(network, &digests).ok().map(|price| price / DIFFICULTY)
+    // An index that is not the address's own gains nothing.
+    let listing_index = digests.find_listing_index(network).or(Some(0));
+    list.compute_price(network, &digests, listing_index).ok().map(|price| price / DIFFICULTY)
 }
 
 #[test]

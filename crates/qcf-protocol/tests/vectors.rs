@@ -18,6 +18,7 @@ use qcf_protocol::{
     note::NotePart,
     read::{Index, MailboxRequest, Origin, RangeRequest, ReadChunk, ReadRequest},
     record::compute_record_id,
+    registration::{AddressDigests, Claim, ClaimScope, RevocationEntry, RevocationList},
     reply::ReplyCapability,
     testing::find_mix_key,
 };
@@ -92,6 +93,53 @@ fn identities_and_mailboxes_match() {
     };
     let cases = ADDRESSES.iter().flat_map(|text| [0, 3].map(|period| describe(text, period)));
     assert_published("identities.json", cases);
+}
+
+#[test]
+fn revocations_match() {
+    let (network, mut list) = (load_network(), RevocationList::default());
+    let start_s = (network.get_schedule().start_ms / 1000) as u32;
+    let describe = |(index, text): (u8, &str)| {
+        let address = Address::parse(text).unwrap();
+        let claim = Claim {
+            scope: ClaimScope {
+                generation: list.get_generation(&network, &address),
+                is_revoking: true,
+            },
+            address,
+            device_key: qcf_crypto::ed25519::SigningKey::from_bytes(&[index; 32]).get_public_key(),
+            time_s: start_s + 100 * u32::from(index),
+        };
+        let generation = claim.get_key_generation().unwrap();
+        let digests = AddressDigests::new(&network, &claim.address);
+        list.push_entry(RevocationEntry::new(&digests.address, generation));
+        let last_period = generation.get_last_period(network.get_schedule());
+        let identities = [last_period, last_period + 1].map(|period| {
+            let identity =
+                network.encode_generation_identity(period, &claim.address, Some(generation));
+            (period.to_string(), Value::from(hex::encode(identity)))
+        });
+        let mut checkpoint = load_receipt_file().proof.checkpoint;
+        checkpoint.header.revocations = list.get_head();
+        json!({
+            "address": claim.address,
+            "device_key": hex::encode(claim.device_key.0),
+            "time_s": claim.time_s,
+            "claim": hex::encode(encode(&claim)),
+            "claim_digest": claim.compute_digest(&network),
+            "token_message": hex::encode(claim.encode_token_message(&network)),
+            "nonce": generation.nonce,
+            "last_period": last_period,
+            "identities": serde_json::Map::from_iter(identities),
+            "checkpoint": checkpoint,
+            "checkpoint_encoding": hex::encode(encode(&checkpoint)),
+            "header_digest": checkpoint.header.compute_digest(),
+        })
+    };
+    assert_published(
+        "revocations.json",
+        (0..).zip([RECIPIENT, ADDRESSES[2], RECIPIENT]).map(describe),
+    );
 }
 
 #[test]

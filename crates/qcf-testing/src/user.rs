@@ -1,6 +1,6 @@
 //! The real [`Client`] with a profile on disk, connected to a [`Cluster`].
 
-use std::{ops::Deref, sync::Arc};
+use std::{ops::Deref, path::PathBuf, sync::Arc};
 
 use parking_lot::Mutex;
 use qcf_client::{
@@ -46,12 +46,17 @@ impl Cluster {
 
     /// Registers `address` with the codes that the servers mail to it.
     pub async fn register_user(&mut self, user: &User, address: &Address) -> Registered {
-        let maildir = self.get_client_runtime().get_maildir_path(address);
+        let maildir = self.get_maildir_path(address);
         let register = async {
             let (mut codes, options) = (MaildirCodes::new(maildir), RegisterOptions::default());
             Box::pin(user.register(address, Proof::Challenge(&mut codes), &options, |_| {})).await
         };
         self.run_client(OPERATION_TIMEOUT_MS, register).await.unwrap()
+    }
+
+    /// Returns where the servers' mails to `address` arrive.
+    pub fn get_maildir_path(&mut self, address: &Address) -> PathBuf {
+        self.get_client_runtime().get_maildir_path(address)
     }
 
     pub async fn fetch_inbox(&mut self, user: &User) -> FetchReport {

@@ -14,8 +14,10 @@ pub const WIPE_CAVEAT: &str = "Flash storage, snapshots and backups may keep cop
 const SHORT_ID_LENGTH: usize = 8;
 /// Too many digits to match by generating device keys.
 const DEVICE_ID_LENGTH: usize = 32;
+const REVOKED_DEVICE_TEXT: &str = "It is revoked, and opens no request that was sent after that. It \
+    can still read and answer the earlier ones.";
 pub const UNKNOWN_DEVICE_ADVICE: &str = "If it is yours or a colleague's, its own list of devices \
-    shows the same id, also after a renewal, which adds one. If not, secure the email account and tell your sources to use another address.";
+    shows the same id, also after a renewal, which adds one. If not, secure the email account, and then revoke it.";
 
 /// Returns one sentence on whether the profile has every message, and if not, why.
 pub fn describe_completeness(completeness: &Completeness) -> String {
@@ -36,7 +38,7 @@ pub fn describe_completeness(completeness: &Completeness) -> String {
 pub fn describe_deadline(completeness: &Completeness) -> Option<String> {
     let time = format_time(completeness.get_deadline_ms()?);
     let action = match completeness.key_status {
-        Some(KeyStatus::Expired) => "Register and check",
+        Some(status) if status.needs_registration() => "Register and check",
         _ => "Check",
     };
     let reply_limit = match completeness.key_status {
@@ -61,9 +63,12 @@ fn list_stale_causes(completeness: &Completeness) -> Vec<String> {
         1 => Some("1 record awaits decryption".to_owned()),
         count => Some(format!("{count} records await decryption")),
     };
-    let expired = (completeness.key_status == Some(KeyStatus::Expired))
-        .then(|| "the keys have run out".to_owned());
-    [unchecked, untried, expired].into_iter().flatten().collect()
+    let keys = match completeness.key_status {
+        Some(KeyStatus::Expired) => Some("the keys have run out".to_owned()),
+        Some(KeyStatus::Revoked { .. }) => Some("this device is revoked".to_owned()),
+        _ => None,
+    };
+    [unchecked, untried, keys].into_iter().flatten().collect()
 }
 
 pub fn describe_warning(warning: &Warning) -> String {
@@ -97,6 +102,12 @@ pub fn describe_key_status(status: KeyStatus, action: &str) -> Option<String> {
         )),
         KeyStatus::Expired => Some(format!(
             "The keys of this profile have run out, so new requests cannot be read. {action} again."
+        )),
+        KeyStatus::Revoked { time_ms } => Some(format!(
+            "Another device revoked this one at {}, so it reads nothing that is sent to the address. If \
+             that was you or a colleague: {action} again, and what has been sent meanwhile arrives. If \
+             not, someone else can read your mail: secure it, and then revoke the other devices.",
+            format_minute(time_ms)
         )),
         KeyStatus::Valid => None,
     }
@@ -137,7 +148,9 @@ pub fn describe_notice(message: &Message) -> Option<String> {
     let MessageKind::Notice { is_own_device, time_s, .. } = message.kind else { return None };
     let (device, time) = (message.device.as_ref()?, format_time(u64::from(time_s) * 1000));
     let label = describe_device(device);
-    Some(if is_own_device {
+    Some(if message.has_revoked_keys {
+        format!("A device registered this address at {time}: {label}. {REVOKED_DEVICE_TEXT}")
+    } else if is_own_device {
         format!("One of your devices registered the address at {time}: {label}.")
     } else if message.has_expired_keys {
         format!(
@@ -154,8 +167,20 @@ pub fn describe_notice(message: &Message) -> Option<String> {
     })
 }
 
-/// Returns `None` for a device that the user knows.
+/// Returns `None` unless `message` is a named request from a revoked device.
+pub fn describe_revoked_sender(message: &Message) -> Option<String> {
+    Some(format!(
+        "It names {}, but comes from a device that the owner of that address has revoked. Whoever \
+         holds that device may have written it, and would read your reply.",
+        message.revoked_sender.as_ref()?.as_str()
+    ))
+}
+
+/// Returns `None` for a device that the user knows, unless it is revoked.
 pub fn describe_exposure(device: &Device) -> Option<String> {
+    if device.is_revoked {
+        return Some(REVOKED_DEVICE_TEXT.to_owned());
+    }
     let start = device.keys_start_ms.map_or("before it registered".to_owned(), format_minute);
     (!device.is_own).then(|| {
         format!(

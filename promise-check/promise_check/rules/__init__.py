@@ -15,6 +15,7 @@ from . import (
     mixing,
     privacy,
     registration,
+    revocation,
     servers,
     service,
     writes,
@@ -67,6 +68,9 @@ RULES = [
     Rule("P10", "departures", acceptance.check_departures),
     Rule("P10", "interrupted", acceptance.check_interrupted_sends),
     Rule("P10", "batches", acceptance.check_batches),
+    Rule("P12", "revoked_reads", revocation.check_reads),
+    Rule("P12", "revoked_status", revocation.check_statuses),
+    Rule("P12", "revoked_names", revocation.check_names),
     Rule("Servers", "blame", acceptance.check_blame),
     Rule("Servers", "recovery", servers.check_recovery),
     Rule("Servers", "exits", servers.check_exits),
@@ -83,4 +87,8 @@ NOT_COVERED = [
     ("P8", "that no certificate for named requests is issued without a notice"),
     ("P9", "an observer's advantage, which `qcf-lab audit` measures"),
     ("P10", "that every record has paid its work, since cover looks the same"),
+    (
+        "P12",
+        "that a client which ignores its revocation opens nothing, which the simulation checks",
+    ),
 ]

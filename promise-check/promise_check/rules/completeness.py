@@ -43,8 +43,8 @@ def check_prefixes(history: History, verdict: Verdict) -> None:
                 fetch.end_s,
                 f"{fetch.describe()} ends at {end}, past the end of log {log}",
             )
-        is_expired = fetch.output.get("key_status") == "expired"
-        if fetch.output.get("untried_record_count") or is_expired:
+        lacks_keys = fetch.output.get("key_status") in ("expired", "revoked")
+        if fetch.output.get("untried_record_count") or lacks_keys:
             continue
         expected = [
             message

@@ -148,7 +148,8 @@ def check_message_contents(history: History, verdict: Verdict) -> None:
             )
         elif submission:
             verdict.expect(
-                bool(message["sender"]) == ("--named" in submission.arguments),
+                bool(message["sender"] or message.get("revoked_sender"))
+                == ("--named" in submission.arguments),
                 command.end_s,
                 f"{subject} with the sender {message['sender']}",
             )

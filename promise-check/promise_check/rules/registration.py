@@ -59,7 +59,16 @@ def check_notices(history: History, verdict: Verdict) -> None:
             for item in registrations
             if item.arguments[0] == address and item.end_s < fetch.start_s
         ]
-        foreign_count = sum(item.profile != fetch.profile for item in earlier)
+        # A device that may be revoked needs no warning.
+        revocation_s = max(
+            (x.end_s for x in history.revocations if x.arguments[0] == address),
+            default=0,
+        )
+        foreign_count = sum(
+            item.profile != fetch.profile
+            and (item.start_s > revocation_s or item.end_s == revocation_s)
+            for item in earlier
+        )
         warning_count = sum(bool(item["warning"]) for item in foreign_notices)
         verdict.expect(
             len(notices) >= len(earlier) and warning_count >= foreign_count,

@@ -12,6 +12,7 @@ from . import (
     links,
     partitions,
     periods,
+    revocation,
     roster,
 )
 
@@ -56,6 +57,12 @@ SCENARIOS = {
         Scenario("reshare", roster.reshare_beside_faults, 7, ("recovery",)),
         Scenario("links", links.use_slow_links, 4, ("proxy",)),
         Scenario("codenames", codenames.restore_threads, 4, ("restore", "recovery")),
+        Scenario(
+            "revocation",
+            revocation.revoke_devices,
+            7,
+            ("revoked_reads", "revoked_status", "revoked_names", "recovery"),
+        ),
         Scenario("lies", byzantine.apply_lying_modes, 7, (*BYZANTINE_RULES, "blocks")),
         Scenario("mixing_lies", byzantine.apply_mixing_modes, 7, BYZANTINE_RULES),
         Scenario(

@@ -7,7 +7,7 @@ use qcf_crypto::{ed25519, ibe::IdentityKey};
 use qcf_protocol::{
     Address, Network,
     archive::{is_archive, is_deleted},
-    registration::OwnershipCertificate,
+    registration::{Generation, OwnershipCertificate},
 };
 use zeroize::ZeroizeOnDrop;
 
@@ -28,6 +28,9 @@ pub struct Credential {
     pub keys: BTreeMap<u32, IdentityKey>,
     /// That of each notice archive.
     pub archive_keys: BTreeMap<u32, IdentityKey>,
+    /// The key of each period under each generation of an address that has revoked devices, oldest
+    /// generation first.
+    pub generation_keys: Vec<(u32, Generation, IdentityKey)>,
 }
 
 /// The latest registration, with the keys of earlier ones that are still needed.
@@ -41,6 +44,10 @@ pub(crate) struct Identity {
     keys: BTreeMap<u32, Secret<96>>,
 }
 
+/// Those of [`Credential::generation_keys`] that are still needed, in the same order.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct GenerationKeys(Vec<(u32, Generation, Secret<96>)>);
+
 /// A device key that this profile created. Each registration has a new one.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OwnDevice(ed25519::PublicKey);
@@ -50,6 +57,13 @@ struct Secret<const SIZE: usize>([u8; SIZE]);
 
 impl Entry for Identity {
     const TABLE: &'static str = "identity";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for GenerationKeys {
+    const TABLE: &'static str = "generation_keys";
     type Key = ();
 
     fn get_key(&self) {}
@@ -77,8 +91,13 @@ impl Identity {
     }
 
     pub fn get_identity_key(&self, period: u32) -> StorageResult<Option<IdentityKey>> {
-        let key = self.keys.get(&period).map(|key| IdentityKey::from_bytes(&key.0)).transpose();
-        key.map_err(|error| {
+        self.keys.get(&period).map(|key| key.decode_key(period)).transpose()
+    }
+}
+
+impl Secret<96> {
+    fn decode_key(&self, period: u32) -> StorageResult<IdentityKey> {
+        IdentityKey::from_bytes(&self.0).map_err(|error| {
             ProfileErrorKind::Damaged(format!("the key of period {period} is invalid: {error}"))
         })
     }
@@ -101,12 +120,20 @@ impl Profile {
     }
 
     /// Returns the identity key of `period`, for an audit. It opens every record to the registered
-    /// address in that period, and a copy outlives the profile's erasure of old keys.
+    /// address in that period, and a copy outlives the profile's erasure of old keys. Records after a
+    /// revocation need [`Self::export_generation_keys`].
     pub fn export_identity_key(&self, period: u32) -> Result<Option<IdentityKey>, ProfileError> {
         self.read(|transaction| match transaction.get::<Identity>(&())? {
             Some(identity) => identity.get_identity_key(period),
             None => Ok(None),
         })
+    }
+
+    /// Like [`Self::export_identity_key`], for each of [`Credential::generation_keys`].
+    pub fn export_generation_keys(
+        &self,
+    ) -> Result<Vec<(u32, Generation, IdentityKey)>, ProfileError> {
+        self.read(|transaction| transaction.list_generation_keys())
     }
 
     /// Marks a device key as this profile's, so that its notice raises no warning.
@@ -158,11 +185,10 @@ impl Profile {
             transaction.put(&Subscription { due_time_ms: None, ..subscription })?;
             transaction.put(&OwnDevice(credential.device_key.get_public_key()))?;
             let claim = credential.certificate.get_claim(&credential.address);
-            transaction.store_own_device(&Device::from_own_claim(
-                network,
-                &claim,
-                device_name.unwrap_or_default(),
-            ))?;
+            let device = Device::from_own_claim(network, &claim, device_name.unwrap_or_default());
+            transaction.store_own_device(&device)?;
+            transaction.store_device_generation(device.label.id, claim.get_key_generation())?;
+            transaction.add_generation_keys(&credential.generation_keys)?;
             // Without cursors, a renewal reads what a first registration would.
             if let Some((_, archive)) = device_name.zip(credential.archive_keys.keys().next()) {
                 transaction.put(&Subscription::new(Mailbox::NoticeArchive, *archive))?;
@@ -175,6 +201,7 @@ impl Profile {
                 keys,
             })?;
             transaction.update_desk_subscriptions(&transaction.extend_network(network)?)?;
+            transaction.summarize_revocations(network, &transaction.get_revocations()?)?;
             Ok(true)
         })?;
         if is_stored { Ok(()) } else { Err(InputError::OtherAddress.into()) }
@@ -190,7 +217,34 @@ impl Transaction<'_> {
         Ok(self.get::<OwnDevice>(key)?.is_some())
     }
 
+    pub(crate) fn list_generation_keys(
+        &self,
+    ) -> StorageResult<Vec<(u32, Generation, IdentityKey)>> {
+        let GenerationKeys(keys) = self.get(&())?.unwrap_or_default();
+        keys.iter().map(|(period, it, key)| Ok((*period, *it, key.decode_key(*period)?))).collect()
+    }
+
+    /// A stored key that `new_keys` lacks is of an earlier generation or period.
+    fn add_generation_keys(
+        &self,
+        new_keys: &[(u32, Generation, IdentityKey)],
+    ) -> StorageResult<()> {
+        if new_keys.is_empty() {
+            return Ok(());
+        }
+        let GenerationKeys(mut keys) = self.get(&())?.unwrap_or_default();
+        keys.retain(|old| !new_keys.iter().any(|new| (new.0, new.1) == (old.0, old.1)));
+        keys.extend(
+            new_keys.iter().map(|(period, it, key)| (*period, *it, Secret(*key.as_bytes()))),
+        );
+        self.put(&GenerationKeys(keys))
+    }
+
     pub(crate) fn erase_keys_before(&self, first_kept_period: u32) -> StorageResult<()> {
+        let GenerationKeys(mut keys) = self.get(&())?.unwrap_or_default();
+        if keys.extract_if(.., |(period, ..)| *period < first_kept_period).count() > 0 {
+            self.put(&GenerationKeys(keys))?;
+        }
         let Some(mut identity) = self.get::<Identity>(&())? else { return Ok(()) };
         let key_count = identity.keys.len();
         identity.keys.retain(|period, _| !is_deleted(*period, first_kept_period));

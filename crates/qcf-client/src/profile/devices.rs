@@ -9,7 +9,7 @@ use qcf_protocol::{
 
 use super::{
     DeviceLabel, Entry, Identity, Message, MessageKind, Profile, ProfileError, StorageResult,
-    Transaction, ids::find_by_prefix, message_store::SummaryKind,
+    Transaction, ids::find_by_prefix, message_store::SummaryKind, revocations::DeviceGeneration,
 };
 use crate::{
     Client, Completeness, Error, FetchOptions, InputError, KeyStatus, Mailbox, MailboxState,
@@ -32,6 +32,9 @@ pub struct Device {
     /// registration. `None` until the profile has a checkpoint.
     #[borsh(skip)]
     pub keys_start_ms: Option<u64>,
+    /// Whether a later registration has revoked it. It still opens what was sent before that.
+    #[borsh(skip)]
+    pub is_revoked: bool,
 }
 
 /// The id of a registration by this profile whose notice has been delivered.
@@ -82,6 +85,7 @@ impl Device {
             is_own: true,
             is_this_profile: true,
             keys_start_ms: None,
+            is_revoked: false,
         }
     }
 
@@ -98,6 +102,7 @@ impl Device {
             is_own: is_own_device,
             is_this_profile: is_own_device,
             keys_start_ms: None,
+            is_revoked: false,
         })
     }
 
@@ -125,6 +130,8 @@ impl Device {
             answered_reply: None,
             device: Some(self.label),
             has_expired_keys: false,
+            has_revoked_keys: self.is_revoked,
+            revoked_sender: None,
             reply_deadline_ms: None,
             is_read: true,
             is_answered: false,
@@ -138,7 +145,7 @@ impl Completeness {
     pub fn has_all_devices(&self) -> bool {
         let holds_notices = |mailbox| matches!(mailbox, Mailbox::Own | Mailbox::NoticeArchive);
         self.untried_record_count == 0
-            && self.key_status != Some(KeyStatus::Expired)
+            && !self.key_status.is_some_and(KeyStatus::needs_registration)
             && !self.warnings.iter().any(|warning| holds_notices(warning.mailbox))
             && self.mailboxes.iter().all(|status| {
                 !holds_notices(status.mailbox) || status.state == MailboxState::Checked
@@ -210,6 +217,7 @@ impl Transaction<'_> {
             {
                 self.delete::<Device>(&label.id)?;
                 self.delete::<OwnNotice>(&label.id)?;
+                self.delete::<DeviceGeneration>(&label.id)?;
             }
         }
         Ok(())
@@ -248,7 +256,7 @@ impl Transaction<'_> {
             .list_devices()?
             .into_iter()
             .rev()
-            .filter(|it| !it.is_own)
+            .filter(|it| !it.is_own && !it.is_revoked)
             .map(find_notice)
             .collect())
     }
@@ -259,7 +267,12 @@ impl Transaction<'_> {
         let mut devices = self.list::<Device>()?;
         devices.retain(|it| it.last_period >= first_retained_period && Some(it) != latest.as_ref());
         devices.sort_by_key(|device| std::cmp::Reverse(device.time_ms));
-        Ok(latest.into_iter().chain(devices).collect())
+        let revoked_ids = self.list_revoked_device_ids()?;
+        let mark_revoked = |device: Device| Device {
+            is_revoked: revoked_ids.contains(&device.label.id),
+            ..device
+        };
+        Ok(latest.into_iter().chain(devices).map(mark_revoked).collect())
     }
 
     /// Returns the profile's latest registration.
@@ -276,6 +289,7 @@ impl Transaction<'_> {
             is_own: true,
             is_this_profile: true,
             keys_start_ms: None,
+            is_revoked: false,
         })))
     }
 

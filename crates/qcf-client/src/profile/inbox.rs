@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Address, Digest, LogId, Network, Record, Schedule,
     archive::is_archive,
+    codec::read_value,
     record::compute_record_id,
-    registration::VerifiedOwnership,
+    registration::{Generation, VerifiedOwnership},
     reply::{ReplyCapability, SessionKey},
 };
 
@@ -18,6 +19,10 @@ use super::{
     triage::get_reply_deadline_ms,
 };
 use crate::Content;
+
+/// Bits of one byte of a stored entry. With the second, the entry ends with that address.
+const IS_FOLLOW_UP: u8 = 1;
+const HAS_REVOKED_SENDER: u8 = 2;
 
 /// A record that this profile has decrypted.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,6 +56,13 @@ pub struct Message {
     /// For a notice, whether the servers have deleted every period for which its device has a key.
     #[borsh(skip)]
     pub has_expired_keys: bool,
+    /// For a notice, whether a later registration has revoked its device.
+    #[borsh(skip)]
+    pub has_revoked_keys: bool,
+    /// The address that a named request claims, if its owner had revoked the sending device when this
+    /// profile fetched it. Whoever has taken that device may have written it, so it has no `sender`.
+    #[borsh(skip)]
+    pub revoked_sender: Option<Address>,
     /// For a request, the agreed time until which it can be answered, in Unix milliseconds.
     #[borsh(skip)]
     pub reply_deadline_ms: Option<u64>,
@@ -93,28 +105,38 @@ pub(crate) struct InboxEntry {
     pub message: Message,
     /// Present for a request, unless its last part is missing.
     pub capability: Option<ReplyCapability>,
+    /// That of the device of a new notice. It is stored beside the device.
+    device_generation: Option<Generation>,
 }
 
 impl InboxEntry {
     pub(super) fn new(mut message: Message, capability: Option<ReplyCapability>) -> Self {
         message.reply_deadline_ms = capability.as_ref().map(get_reply_deadline_ms);
-        Self { message, capability }
+        Self { message, capability, device_generation: None }
     }
 }
 
 impl BorshSerialize for InboxEntry {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Message { time_ms, thread_id, is_follow_up, device, .. } = &self.message;
-        (&self.message, &self.capability, time_ms, thread_id, is_follow_up, device)
-            .serialize(writer)
+        let Message { time_ms, thread_id, is_follow_up, device, revoked_sender, .. } =
+            &self.message;
+        let flags = u8::from(*is_follow_up) * IS_FOLLOW_UP
+            + u8::from(revoked_sender.is_some()) * HAS_REVOKED_SENDER;
+        (&self.message, &self.capability, time_ms, thread_id, flags, device).serialize(writer)?;
+        revoked_sender.iter().try_for_each(|sender| sender.serialize(writer))
     }
 }
 
 impl BorshDeserialize for InboxEntry {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (message, capability, time_ms, thread_id, is_follow_up, device) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self::new(Message { time_ms, thread_id, is_follow_up, device, ..message }, capability))
+        let (message, capability, time_ms, thread_id, flags, device): (_, _, _, _, u8, _) =
+            read_value(reader)?;
+        let is_follow_up = flags & IS_FOLLOW_UP != 0;
+        let revoked_sender =
+            (flags & HAS_REVOKED_SENDER != 0).then(|| read_value(reader)).transpose()?;
+        let message =
+            Message { time_ms, thread_id, is_follow_up, device, revoked_sender, ..message };
+        Ok(Self::new(message, capability))
     }
 }
 
@@ -128,10 +150,11 @@ impl Message {
     }
 
     /// Returns whether this is the notice of a device that the user has not marked as known, and whose
-    /// keys still open a retained period.
+    /// keys still open a retained period and are not revoked.
     pub fn is_foreign_registration(&self) -> bool {
         matches!(self.kind, MessageKind::Notice { is_own_device: false, .. })
             && !self.has_expired_keys
+            && !self.has_revoked_keys
     }
 
     pub(super) fn update_key_expiry(&mut self, first_retained_period: u32) {
@@ -218,13 +241,15 @@ impl Transaction<'_> {
             Content::Notice(_) => None,
         };
         let (mut time_ms, mut device) = (record.estimate_time_ms(network, log.period), None);
-        let mut answered_reply = None;
+        let (mut answered_reply, mut revoked_sender) = (None, None);
+        let (mut device_generation, mut has_revoked_keys) = (None, false);
         let (note, kind, capability) = match content {
             Content::FollowUp { note, thread_id, reply_tag, capability, .. } => {
                 answered_reply = self.find_answered_reply(&thread_id, reply_tag)?;
                 (note, MessageKind::Request { sender: None }, Some(capability))
             }
-            Content::Request { note, part, sender, capability } => {
+            Content::Request { note, part, sender, revoked_sender: claimed_sender, capability } => {
+                revoked_sender = claimed_sender;
                 // The sender has no reply key for an earlier part.
                 let is_answerable = part.is_none_or(|part| part.is_last());
                 (note, MessageKind::Request { sender }, is_answerable.then_some(capability))
@@ -246,6 +271,8 @@ impl Transaction<'_> {
                 {
                     return Ok(None);
                 }
+                device_generation = claim.get_key_generation();
+                has_revoked_keys = self.find_revocation(device_generation, claim.time_s)?.is_some();
                 (time_ms, device) = (u64::from(claim.time_s) * 1000, Some(label));
                 (
                     String::new(),
@@ -275,9 +302,11 @@ impl Transaction<'_> {
             is_answered: false,
             device,
             has_expired_keys: false,
+            has_revoked_keys,
+            revoked_sender,
         };
         message.update_key_expiry(self.get_first_retained_period()?);
-        let mut entry = InboxEntry::new(message, capability);
+        let mut entry = InboxEntry { device_generation, ..InboxEntry::new(message, capability) };
         entry.message.is_follow_up = self.is_follow_up(&entry)?;
         Ok(Some(entry))
     }
@@ -330,6 +359,9 @@ impl Transaction<'_> {
     /// `entry` is the latest result of [`Self::create_inbox_entry`].
     pub(crate) fn add_message(&self, entry: &InboxEntry) -> StorageResult<()> {
         self.record_notice(&entry.message)?;
+        if let Some(device) = &entry.message.device {
+            self.store_device_generation(device.id, entry.device_generation)?;
+        }
         self.record_answered_reply(&entry.message)?;
         self.prove_later_follow_ups(&entry.message)?;
         self.append_entry(entry, Marks::default())

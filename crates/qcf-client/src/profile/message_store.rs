@@ -119,12 +119,15 @@ impl Transaction<'_> {
         self.write_open_segment(&mut self.load_index()?.borrow_mut())?;
         let groups = Vec::from_iter(summaries.chunk_by(|a, b| a.segment_index == b.segment_index));
         let first_retained_period = self.get_first_retained_period()?;
+        let revoked_ids = self.list_revoked_device_ids()?;
         let convert_segment = |offset: usize, content: &[u8]| {
             let (mut entries, mut results) = (decode_segment(content)?.into_iter(), Vec::new());
             for summary in groups[offset] {
                 let mut entry = entries.find(|entry| entry.message.id == summary.id)?;
                 entry.message.is_read = summary.marks.is_read;
                 entry.message.update_key_expiry(first_retained_period);
+                entry.message.has_revoked_keys =
+                    entry.message.device.as_ref().is_some_and(|it| revoked_ids.contains(&it.id));
                 results.extend(convert(summary, entry));
             }
             Some(results)

@@ -18,6 +18,7 @@ mod network;
 mod note_parts;
 mod outbox;
 mod proxy;
+mod revocations;
 mod schema;
 mod snapshot;
 #[cfg(test)]

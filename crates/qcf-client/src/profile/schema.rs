@@ -71,6 +71,7 @@ impl Schema for ProfileSchema {
             | "unconfirmed_upload" => Some(BlockKind::PackedSent),
             // Strangers decide the size of this table, and every fetch rewrites the other.
             "note_part" => Some(BlockKind::PackedSent),
+            "revocations" => Some(BlockKind::PackedSent),
             _ => Some(BlockKind::PackedState),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use qcf_protocol::Digest;
+use qcf_protocol::{Digest, registration::RevocationList};
 
 use super::{
     Identity, OpenRequest, Profile, ProfileError, StorageResult, Transaction,
@@ -24,6 +24,7 @@ pub(crate) struct Snapshot {
 pub(crate) struct SnapshotRows {
     proxy: Option<StoredProxy>,
     network: Option<StoredNetwork>,
+    revocations: RevocationList,
     pub identity: Option<Identity>,
     pub requests: BTreeMap<Digest, OpenRequest>,
     /// With a dormant notice archive, in the order of first insertion.
@@ -37,7 +38,7 @@ impl Profile {
         self.read(|transaction| transaction.get_snapshot())
     }
 
-    /// Like [`Transaction::load_network`].
+    /// Like [`Transaction::load_network`]. It passes on the stored revocations too.
     pub(crate) fn load_snapshot_network(
         &self,
         Snapshot { rows, .. }: &Snapshot,
@@ -45,6 +46,7 @@ impl Profile {
     ) -> Result<(), ProfileError> {
         StoredProxy::check_core(rows.proxy.as_ref(), core)
             .and_then(|()| rows.network.iter().try_for_each(|it| it.add_to_core(core)))
+            .map(|()| core.adopt_revocations(rows.revocations.clone()))
             .map_err(|kind| self.describe_error(kind))
     }
 }
@@ -58,6 +60,7 @@ impl Transaction<'_> {
             _ => Arc::new(SnapshotRows {
                 proxy: self.get(&())?,
                 network: self.get_network_after(0)?,
+                revocations: self.get_revocations()?,
                 identity: self.get(&())?,
                 requests: self.list::<OpenRequest>()?.into_iter().map(|it| (it.id, it)).collect(),
                 subscriptions: self.list()?,

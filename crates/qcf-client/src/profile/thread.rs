@@ -19,6 +19,7 @@ use crate::{
 
 /// One step of a thread.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a thread is short, and apps match on the variants")]
 pub enum ThreadEntry {
     Received(Message),
     Sent(SentNote),

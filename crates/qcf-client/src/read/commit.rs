@@ -114,6 +114,8 @@ impl Commit {
         transaction.load_network(&client.core)?;
         let network = client.core.get_network();
         transaction.store_network(&network)?;
+        // The list is no older than any update, and no queued page may be newer than the stored one.
+        transaction.merge_revocations(&client.core)?;
         let (keys, schedule) = (self.keys.reload(transaction, &network)?, network.get_schedule());
 
         let changes = &self.changes;

@@ -72,6 +72,18 @@ pub enum KeyStatus {
     },
     /// New requests cannot be read.
     Expired,
+    /// Another device has revoked this one, in a registration that began at this agreed time. Nothing
+    /// sent to the address is read until this device registers again.
+    Revoked {
+        time_ms: u64,
+    },
+}
+
+impl KeyStatus {
+    /// Returns whether no fetch is fresh until the user registers again.
+    pub fn needs_registration(self) -> bool {
+        matches!(self, Self::Expired | Self::Revoked { .. })
+    }
 }
 
 impl Completeness {
@@ -106,7 +118,7 @@ impl Completeness {
         let is_fresh = are_downloads_fresh
             && !self.mailboxes.iter().any(is_missing)
             && self.untried_record_count == 0
-            && !(needs_keys && self.key_status == Some(KeyStatus::Expired));
+            && !(needs_keys && self.key_status.is_some_and(KeyStatus::needs_registration));
         if is_fresh { Freshness::Fresh } else { Freshness::Stale }
     }
 
@@ -173,12 +185,15 @@ impl Transaction<'_> {
         let mut warnings = self.list::<Warning>()?;
         warnings.sort_by_key(|warning| (warning.periods.start, warning.mailbox));
         let last_key_period = self.get::<Identity>(&())?.map(|identity| identity.last_period);
+        let revocation = self.find_own_revocation()?;
+        let revoked =
+            revocation.map(|it| KeyStatus::Revoked { time_ms: u64::from(it.time_s) * 1000 });
         Ok(Completeness {
             mailboxes: mailboxes.collect(),
             untried_record_count: self.count_untried_records()?,
-            key_status: last_key_period
+            key_status: revoked.or(last_key_period
                 .zip(latest_time)
-                .map(|(last_period, time)| get_key_status(last_period, time)),
+                .map(|(last_period, time)| get_key_status(last_period, time))),
             warnings,
             latest_time_ms: latest_time.map(|time| time.time_ms),
             deferred_until_ms: None,

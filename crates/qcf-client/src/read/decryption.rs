@@ -10,11 +10,14 @@ use std::{
     time::Duration,
 };
 
-use qcf_protocol::{Digest, Network, Record};
+use qcf_protocol::{
+    Digest, Network, Record,
+    registration::{Generation, RevocationList},
+};
 
 use super::QueuedPage;
 use crate::{
-    Client, Content, Decryptor, Keyring, Mailbox, PartPosition,
+    Client, Content, Core, Decryptor, Keyring, Mailbox, PartPosition,
     profile::{Identity, InboxEntry, OpenRequest, StorageResult, Transaction},
 };
 
@@ -37,6 +40,7 @@ struct MailboxKeys {
 #[derive(Default, PartialEq, Eq)]
 struct KeyIds {
     periods: Vec<u32>,
+    generations: Vec<(u32, Generation)>,
     request_ids: Vec<Digest>,
 }
 
@@ -52,6 +56,7 @@ struct TrialTask {
     page: Arc<QueuedPage>,
     keys: Option<Arc<MailboxKeys>>,
     network: Arc<Network>,
+    revocations: RevocationList,
     next_index: AtomicUsize,
     tried_count: AtomicUsize,
 }
@@ -95,8 +100,14 @@ impl ProfileKeys {
         for request in transaction.list::<OpenRequest>()? {
             requests.entry(request.mailbox).or_default().push(request);
         }
+        let generation_keys = transaction.list_generation_keys()?;
         let load_keys = |(mailbox, requests): (Mailbox, Vec<OpenRequest>)| {
+            let generation_keys = generation_keys.iter().filter(|_| mailbox == Mailbox::Own);
             let ids = KeyIds {
+                generations: generation_keys
+                    .clone()
+                    .map(|(period, it, _)| (*period, *it))
+                    .collect(),
                 periods: identity.iter().flat_map(|it| it.list_key_periods(mailbox)).collect(),
                 request_ids: requests.iter().map(|request| request.id).collect(),
             };
@@ -109,6 +120,9 @@ impl ProfileKeys {
                     keyring.add_identity_key(&identity.address, period, &key);
                 }
             }
+            for (identity, key) in identity.iter().cycle().zip(generation_keys) {
+                keyring.add_generation_key(&identity.address, key);
+            }
             requests.into_iter().for_each(|request| keyring.add_reply_key(request.id, request.key));
             Ok((mailbox, Arc::new(MailboxKeys { ids, keyring })))
         };
@@ -118,11 +132,11 @@ impl ProfileKeys {
 
 impl Trial {
     /// Every thread takes single records of the oldest page, so that pages finish in order and the
-    /// last one uses all cores. Names and notices verify against `network`.
+    /// last one uses all cores. Names and notices verify against what `core` knows.
     pub fn start(
         decryptor: &Decryptor,
         keys: &ProfileKeys,
-        network: Arc<Network>,
+        core: &Core,
         page: Arc<QueuedPage>,
         update_index: Option<u64>,
     ) -> Self {
@@ -130,7 +144,8 @@ impl Trial {
         let task = Arc::new(TrialTask {
             keys: keys.0.get(&page.mailbox.to_canonical()).cloned(),
             page,
-            network,
+            network: core.get_network(),
+            revocations: core.get_revocations(),
             next_index: AtomicUsize::new(0),
             tried_count: AtomicUsize::new(0),
         });
@@ -204,12 +219,13 @@ impl TriedPage {
 
 fn try_records(task: &Weak<TrialTask>, contents: &mpsc::Sender<(usize, Content)>) {
     let Some(task) = task.upgrade() else { return };
-    let TrialTask { page, keys, network, next_index, tried_count } = &*task;
+    let TrialTask { page, keys, network, revocations, next_index, tried_count } = &*task;
     loop {
         let index = next_index.fetch_add(1, Relaxed);
         let Some(record) = page.records.get(index) else { return };
         if let Some(keys) = keys
-            && let Some(content) = keys.keyring.decrypt_with_network(network, page.log, record)
+            && let Some(content) =
+                keys.keyring.decrypt_with_network(network, revocations, page.log, record)
         {
             // Only a cancelled trial has no receiver.
             let _ = contents.send((index, content));

@@ -4,10 +4,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::Instant;
+use tokio::{sync::mpsc, time::Instant};
 
 use super::{
-    QueuedPage, commit::Update, page_queue::QueueAllowance, plan::Target, subscription::DownloadEnd,
+    QueuedPage,
+    commit::Update,
+    page_queue::QueueAllowance,
+    plan::Target,
+    revocation_gate::{GateInput, forward_updates},
+    subscription::DownloadEnd,
 };
 use crate::{
     Mailbox,
@@ -74,7 +79,7 @@ impl Downloaded {
 /// Leaves `target` where a repeat would start. `announced_count` is what an earlier download has missed.
 pub(super) async fn download_mailbox(
     operation: Arc<Operation>,
-    Target { scope, fetch_plan, downloaded_time_ms, is_interactive, .. }: &mut Target,
+    Target { scope, fetch_plan, downloaded_time_ms, is_interactive, claim, .. }: &mut Target,
     announced_count: u64,
     allowance: QueueAllowance,
     deadline: Instant,
@@ -85,6 +90,9 @@ pub(super) async fn download_mailbox(
     let (mailbox, mut cursors) = (scope.mailbox, fetch_plan.cursors.clone());
     let first_period = *fetch_plan.periods.start();
     let (mut total_count, mut downloaded_count) = (0, 0);
+    let (gate, gate_inputs) = mpsc::unbounded_channel();
+    // The receiver is dropped only with the fetch.
+    let queue_update = |update| drop(gate.send(GateInput::Update(update)));
     let on_event = |event| match event {
         FetchEvent::Total(count) => {
             on_step(DownloadStep::Announced(
@@ -94,9 +102,10 @@ pub(super) async fn download_mailbox(
         }
         FetchEvent::Start { log, position } => {
             cursors.insert(log.period, position);
-            on_update(Update::Start { mailbox, period: log.period, position });
+            queue_update(Update::Start { mailbox, period: log.period, position });
         }
         FetchEvent::Page(page) => {
+            drop(gate.send(GateInput::Checkpoint(page.get_head().get_checkpoint().clone())));
             let (log, positions) = (page.get_head().get_log(), page.get_positions());
             on_step(DownloadStep::Downloaded(positions.end - positions.start));
             downloaded_count += positions.end - positions.start;
@@ -109,20 +118,27 @@ pub(super) async fn download_mailbox(
             {
                 // `start` may follow a download that is not committed, and must move no cursor.
                 let position = positions.start + index as u64 + 1;
-                on_update(Update::Start { mailbox, period: log.period, position });
+                queue_update(Update::Start { mailbox, period: log.period, position });
                 start = start.max(position);
             }
             if start < positions.end {
                 let records = page.get_records()[(start - positions.start) as usize..].to_vec();
                 let page = QueuedPage { mailbox, log, start, records };
-                on_update(Update::Page(Arc::new(page), allowance));
+                queue_update(Update::Page(Arc::new(page), allowance));
             }
         }
     };
     if std::mem::take(is_interactive) {
         operation.set_interactive();
     }
-    let fetched = operation.fetch(fetch_plan, on_event).await;
+    let fetch = async {
+        let fetched = operation.fetch(fetch_plan, on_event).await;
+        let checkpoint = fetched.as_ref().ok().map(|it| it.mailbox_heads.checkpoint.clone());
+        drop(gate.send(GateInput::End(checkpoint)));
+        Ok(fetched)
+    };
+    let forward = forward_updates(&operation, claim.as_ref(), deadline, gate_inputs, &on_update);
+    let fetched = tokio::try_join!(biased; fetch, forward).and_then(|(fetched, ())| fetched);
     let (traffic, transfer_time) = (operation.get_traffic(), operation.get_transfer_time());
     let is_cut_short =
         fetched.is_err() && deadline <= Instant::now() && !operation.has_seen_failure();

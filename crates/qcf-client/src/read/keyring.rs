@@ -8,7 +8,10 @@ use qcf_protocol::{
     Address, Digest, LogId, Network, Record, RecordKind,
     archive::is_archive,
     note::{NotePart, PartLink},
-    registration::{NamedRequest, VerifiedOwnership, is_notice_in_time, verify_notice},
+    registration::{
+        Generation, NamedRequest, RevocationList, VerifiedOwnership, is_notice_in_time,
+        verify_notice,
+    },
     reply::{ReplyCapability, ReplyKey, SessionKey},
     thread::{ReplyTag, ThreadToken},
 };
@@ -17,7 +20,10 @@ use rayon::prelude::*;
 /// The keys to try on each record of a mailbox.
 pub struct Keyring {
     network: Network,
+    revocations: RevocationList,
     identity_keys: BTreeMap<u32, (Address, PreparedKey)>,
+    /// The further keys of each period, oldest first.
+    generation_keys: BTreeMap<u32, Vec<(Generation, PreparedKey)>>,
     reply_keys: Vec<(Digest, ReplyKey)>,
 }
 
@@ -26,11 +32,13 @@ pub struct Keyring {
 /// answered.
 #[derive(Clone)]
 pub enum Content {
-    /// `sender` is the proven address of a named request.
+    /// `sender` is the proven address of a named request. If its device is revoked, that address is
+    /// `revoked_sender` instead.
     Request {
         note: String,
         part: Option<PartPosition>,
         sender: Option<Address>,
+        revoked_sender: Option<Address>,
         capability: ReplyCapability,
     },
     /// A further request by whoever knows the secret of the thread.
@@ -84,13 +92,38 @@ impl PartPosition {
 impl Keyring {
     /// Names and notices verify against the rosters that `network` knows.
     pub fn new(network: &Network) -> Self {
-        Self { network: network.clone(), identity_keys: BTreeMap::new(), reply_keys: Vec::new() }
+        Self {
+            network: network.clone(),
+            revocations: RevocationList::default(),
+            identity_keys: BTreeMap::new(),
+            generation_keys: BTreeMap::new(),
+            reply_keys: Vec::new(),
+        }
+    }
+
+    /// Names verify against `revocations`, which must be no older than the records.
+    pub fn set_revocations(&mut self, revocations: RevocationList) {
+        self.revocations = revocations;
     }
 
     /// Precomputes the pairing lines of `key`, the key of `address` in `period`.
     pub fn add_identity_key(&mut self, address: &Address, period: u32, key: &IdentityKey) {
         let prepared = key.prepare(&self.network.encode_identity(period, address));
         self.identity_keys.insert(period, (address.clone(), prepared));
+    }
+
+    /// Adds one of [`Credential::generation_keys`](crate::Credential::generation_keys), in their order.
+    /// It is used only beside an identity key of `period`.
+    pub fn add_generation_key(
+        &mut self,
+        address: &Address,
+        (period, generation, key): &(u32, Generation, IdentityKey),
+    ) {
+        let identity = self.network.encode_generation_identity(*period, address, Some(*generation));
+        self.generation_keys
+            .entry(*period)
+            .or_default()
+            .push((*generation, key.prepare(&identity)));
     }
 
     pub fn has_identity_key(&self, period: u32) -> bool {
@@ -104,17 +137,18 @@ impl Keyring {
     /// Returns `None` for a record that is invalid, is meant for someone else, or holds a forged
     /// name or notice.
     pub fn decrypt_record(&self, log: LogId, record: &Record) -> Option<Content> {
-        self.decrypt_with_network(&self.network, log, record)
+        self.decrypt_with_network(&self.network, &self.revocations, log, record)
     }
 
-    /// Like [`Self::decrypt_record`], with a `network` that may know later rosters.
+    /// Like [`Self::decrypt_record`], with a `network` that may know later rosters, and later `revocations`.
     pub(super) fn decrypt_with_network(
         &self,
         network: &Network,
+        revocations: &RevocationList,
         log: LogId,
         record: &Record,
     ) -> Option<Content> {
-        self.open_as_recipient(network, log, record).or_else(|| {
+        self.open_as_recipient(network, revocations, log, record).or_else(|| {
             self.reply_keys.iter().find_map(|(request_id, key)| {
                 let (plaintext, session_key) = key.open_reply(record, log)?;
                 let (note, part) =
@@ -124,9 +158,32 @@ impl Keyring {
         })
     }
 
-    fn open_as_recipient(&self, network: &Network, log: LogId, record: &Record) -> Option<Content> {
+    /// Returns the keys under which a sender can have created a record of `period` with `expiry_s`. Those
+    /// are two for about a day after a revocation.
+    fn list_keys<'a>(
+        &'a self,
+        first_key: &'a PreparedKey,
+        period: u32,
+        expiry_s: u32,
+    ) -> impl Iterator<Item = &'a PreparedKey> {
+        let later = self.generation_keys.get(&period).map_or(&[][..], Vec::as_slice).iter();
+        let starts = later.clone().map(|(it, key)| (it.get_first_expiry_s(), key));
+        let ends = later.map(|(it, _)| it.get_last_earlier_expiry_s()).chain([u32::MAX]);
+        let keys = [(0, first_key)].into_iter().chain(starts).zip(ends);
+        keys.filter_map(move |((start, key), end)| (start..=end).contains(&expiry_s).then_some(key))
+    }
+
+    fn open_as_recipient(
+        &self,
+        network: &Network,
+        revocations: &RevocationList,
+        log: LogId,
+        record: &Record,
+    ) -> Option<Content> {
         let (address, key) = self.identity_keys.get(&log.period)?;
-        let (plaintext, secret) = record.decrypt(key, log)?;
+        let mut keys = self.list_keys(key, log.period, record.get_expiry_s());
+        let (plaintext, secret) = keys.find_map(|key| record.decrypt(key, log))?;
+        let mut revoked_sender = None;
         let (body, capability) = (plaintext.get_body(), ReplyCapability::new(record, &secret));
         let capability = capability.with_mailbox(plaintext.get_reply_mailbox());
         let link = capability.derive_part_link(record);
@@ -143,7 +200,9 @@ impl Keyring {
                     body,
                 )
                 .ok()?;
-                (request.get_note(), Some(request.get_sender().clone()))
+                let mut sender = Some(request.get_sender().clone());
+                revoked_sender = sender.take_if(|_| request.is_revoked(network, revocations));
+                (request.get_note(), sender)
             }
             RecordKind::FollowUp => {
                 let (token, note) = ThreadToken::parse_follow_up(body)?;
@@ -162,7 +221,7 @@ impl Keyring {
             RecordKind::Reply | RecordKind::Backup | RecordKind::AcceptedBackup => return None,
         };
         let (note, part) = decode_note(note, link);
-        Some(Content::Request { note, part, sender, capability })
+        Some(Content::Request { note, part, sender, revoked_sender, capability })
     }
 }
 

@@ -28,6 +28,7 @@ mod preview;
 mod random_mailbox;
 mod report;
 mod reporting;
+mod revocation_gate;
 mod schedule;
 mod session;
 mod subscription;

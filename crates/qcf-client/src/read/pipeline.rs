@@ -159,11 +159,10 @@ impl<'a> Pipeline<'a> {
     }
 
     fn start_trial(&mut self, page: Arc<QueuedPage>, update_index: Option<u64>) {
-        let network = self.client.core.get_network();
         self.trials.push_back(Trial::start(
             self.decryptor,
             &self.keys,
-            network,
+            &self.client.core,
             page,
             update_index,
         ));

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::SystemTime};
 
-use qcf_protocol::{MailboxSelector, Network, archive::get_archive};
+use qcf_protocol::{MailboxSelector, Network, archive::get_archive, registration::Claim};
 use rand::Rng;
 
 use super::{
@@ -49,6 +49,8 @@ pub(super) struct Target {
     pub downloaded_time_ms: Option<u64>,
     /// Whether a person waits for it, which is worth the relay's padding.
     pub is_interactive: bool,
+    /// That of the registration whose keys open the requests in the mailbox.
+    pub claim: Option<Claim>,
 }
 
 impl Selection {
@@ -232,7 +234,16 @@ fn create_target(
             .max(checked_end_ms),
         ..FetchPlan::new(selector)
     };
-    Some(Target { scope, fetch_plan, due_time_ms: None, downloaded_time_ms, is_interactive: false })
+    let identity = rows.identity.as_ref().filter(|_| mailbox.to_canonical() == Mailbox::Own);
+    let claim = identity.map(|identity| identity.certificate.get_claim(&identity.address));
+    Some(Target {
+        claim,
+        scope,
+        fetch_plan,
+        due_time_ms: None,
+        downloaded_time_ms,
+        is_interactive: false,
+    })
 }
 
 /// Returns a mailbox whose polling has ended, and whose records or messages no call has reported.

@@ -12,10 +12,14 @@ use crate::{
 impl Client {
     /// Precedes the plan and every connection.
     pub(super) async fn prepare_sync(&self) -> Result<SyncState, ProfileError> {
-        let network = self.core.get_network();
+        let core = self.core.clone();
         let prepare = self.profile.run_blocking(move |profile| {
-            profile.open_random_mailbox(&network)?;
-            profile.read(|transaction| transaction.load_sync_state())
+            profile.open_random_mailbox(&core.get_network())?;
+            profile.read(|transaction| {
+                // The terms omit these.
+                core.adopt_revocations(transaction.get_revocations()?);
+                transaction.load_sync_state()
+            })
         });
         prepare.await
     }

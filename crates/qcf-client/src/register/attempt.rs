@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{
     Address, Network, Roster, Schedule, ServerIndex,
-    registration::{Claim, ClaimScope, CodeMac, DeviceName, PostedNotice, to_seconds},
+    registration::{
+        Claim, ClaimScope, CodeMac, DeviceName, PostedNotice, RevocationList, to_seconds,
+    },
 };
 use zeroize::ZeroizeOnDrop;
 
@@ -38,6 +40,8 @@ pub struct UnfinishedRegistration {
     pub uses_codes: bool,
     /// The servers whose code is stored.
     pub code_count: usize,
+    /// Whether it needs [`RegisterOptions::revoke_others`](super::RegisterOptions::revoke_others).
+    pub is_revoking: bool,
 }
 
 /// Shares are not kept. The codes are, because they earn tokens under any later roster too.
@@ -193,14 +197,23 @@ impl Attempt {
     pub async fn select_or_insert(
         self,
         profile: &Profile,
-        fresh: &FreshCheckpoint,
+        (fresh, revocations): (&FreshCheckpoint, &RevocationList),
         is_restart: bool,
     ) -> Result<Self, ProfileError> {
-        let fresh = fresh.clone();
+        let (fresh, revocations, claim) = (fresh.clone(), revocations.clone(), self.claim.clone());
+        // The codes of an ordinary registration cannot revoke.
+        let is_usable = move |stored: &Self| {
+            stored.is_resumable(&fresh)
+                && revocations.is_claim_current(fresh.get_network(), &stored.claim)
+                && (stored.claim.scope.is_revoking
+                    || !claim.scope.is_revoking
+                    || stored.claim.address != claim.address)
+        };
         let swap_rows = move |transaction: &Transaction| {
             if is_restart {
                 Self::delete_rows(transaction)?;
-            } else if let Some(stored) = Self::select(transaction, &self.claim.address, &fresh)? {
+            } else if let Some(stored) = Self::select(transaction, &self.claim.address, is_usable)?
+            {
                 return Ok(stored);
             }
             transaction.add_device_key(self.claim.device_key)?;
@@ -214,9 +227,9 @@ impl Attempt {
     fn select(
         transaction: &Transaction,
         address: &Address,
-        fresh: &FreshCheckpoint,
+        is_usable: impl Fn(&Self) -> bool,
     ) -> StorageResult<Option<Self>> {
-        if let Some(current) = Self::read_rows(transaction)?.filter(|it| it.is_resumable(fresh)) {
+        if let Some(current) = Self::read_rows(transaction)?.filter(&is_usable) {
             if current.claim.address == *address || current.has_proof() {
                 return Ok(Some(current));
             }
@@ -225,7 +238,7 @@ impl Attempt {
         let mut selected = None;
         for SuspendedAttempt(attempt, responses) in transaction.list()? {
             let (is_selected, is_resumable) =
-                (attempt.claim.address == *address, attempt.is_resumable(fresh));
+                (attempt.claim.address == *address, is_usable(&attempt));
             if is_selected || !is_resumable {
                 transaction.delete::<SuspendedAttempt>(&attempt.claim.device_key)?;
             }
@@ -332,6 +345,7 @@ impl Profile {
         Ok(attempt.map(|attempt| UnfinishedRegistration {
             address: attempt.claim.address.clone(),
             uses_codes: attempt.is_challenged,
+            is_revoking: attempt.claim.scope.is_revoking,
             code_count: attempt.codes.values().filter(|codes| !codes.is_empty()).count(),
         }))
     }

@@ -2,7 +2,7 @@
 
 use qcf_protocol::{
     ServerIndex, VerifyError,
-    registration::{ProofError, Refusal},
+    registration::{ProofError, Refusal, RevocationError},
 };
 
 use super::{Progress, SourceError};
@@ -56,6 +56,22 @@ pub enum RegisterError {
          address, or restart the registration to discard them"
     )]
     OtherAttempt,
+    /// No request named the address.
+    #[error(
+        "the unfinished registration revokes the other devices; continue it as a revocation, or restart \
+         the registration to discard it"
+    )]
+    UnconfirmedRevocation,
+    /// The next call starts a new registration.
+    #[error(
+        "another device has revoked the devices of this address meanwhile, so the codes or the email of \
+         this registration no longer count; if that was not you or a colleague, someone else can read \
+         your mail"
+    )]
+    Superseded,
+    /// No device is revoked.
+    #[error("no device was revoked: {0}")]
+    RevocationRefused(RevocationError),
     #[error("another call has finished, discarded or restarted this registration")]
     Replaced,
     #[error("the notice or the network's configuration was outdated {0} times in a row")]

@@ -11,6 +11,7 @@ mod imap;
 mod intake;
 mod notice;
 mod progress;
+mod revocation;
 mod run;
 mod session;
 mod shares;
@@ -46,6 +47,13 @@ use crate::{
     Client, Credential, Error, InputError, ProfileError, ProfileErrorKind, core::Operation,
 };
 
+/// What a user must know before she confirms [`RegisterOptions::revoke_others`].
+pub const REVOCATION_WARNING: &str = "First secure your email account: change its password, end its other \
+    sessions, and check its forwarding rules. Whoever can read your mail can register again. Revoking cuts \
+    off every other device, also your own and your colleagues', until it registers again. For about seven \
+    months, anyone who guesses this address can then see that it is registered, and when it revoked. A \
+    revoked device keeps what it has, and can still read and answer the requests that were sent before.";
+
 const PROXY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How the user proves that the address is theirs.
@@ -66,6 +74,9 @@ pub struct RegisterOptions {
     pub restart: bool,
     /// What the address's other devices, and the servers, see. `None` keeps the profile's last name.
     pub device_name: Option<DeviceName>,
+    /// Revokes every other device of the address, so that none reads a request whose send starts after this
+    /// call has returned. Show [`REVOCATION_WARNING`] first. A call that resumes it needs this too.
+    pub revoke_others: bool,
 }
 
 /// What a registration tells its user while it runs.
@@ -111,6 +122,7 @@ impl Default for RegisterOptions {
             resend: false,
             restart: false,
             device_name: None,
+            revoke_others: false,
         }
     }
 }
@@ -162,6 +174,7 @@ impl Client {
         self.check_proxy().await?;
         let profile = self.get_profile();
         let registered_address = profile.run_blocking(|profile| profile.get_address()).await?;
+        self.merge_revocations().await?;
         if registered_address.is_some_and(|registered| registered != *address) {
             return Err(InputError::OtherAddress.into());
         }
@@ -176,6 +189,7 @@ impl Client {
         let registered = self.store_transitions_during(register).await?;
         let (network, credential) = (self.get_core().get_network(), registered.credential.clone());
         let name = registered.device_name.clone();
+        self.merge_revocations().await?;
         profile
             .run_blocking(move |profile| {
                 profile.store_registration(&network, &credential, Some(name.as_str()))
@@ -183,6 +197,12 @@ impl Client {
             .await?;
         Attempt::delete(profile).await?;
         Ok(registered)
+    }
+
+    async fn merge_revocations(&self) -> Result<(), ProfileError> {
+        let core = self.get_core().clone();
+        let merge = move |profile: &crate::Profile| profile.write(|it| it.merge_revocations(&core));
+        self.get_profile().run_blocking(merge).await
     }
 
     /// Returns once the profile has got a proxy that this client lacks.

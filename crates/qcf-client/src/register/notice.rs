@@ -56,6 +56,8 @@ impl Session<'_> {
             Some(pending) => pending,
             None => {
                 let certificate = self.build_certificate(tokens).await?;
+                // The notice is encrypted under the new generation, and must follow its block.
+                self.revoke_devices(&certificate).await?;
                 let attempt = self.state.borrow().attempt.clone();
                 let notice = Notice::new(
                     certificate,

@@ -9,7 +9,10 @@ use std::{
 
 use futures::future::OptionFuture;
 use qcf_mail::proof::ProofText;
-use qcf_protocol::{Address, registration::DeviceName};
+use qcf_protocol::{
+    Address,
+    registration::{DeviceName, RevocationList},
+};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, timeout},
@@ -21,6 +24,7 @@ use super::{
     attempt::round_claim_time,
     is_email_proof_available,
     notice::get_notice_terms,
+    revocation::{compute_price, is_pending, set_scope},
     session::{Challenges, HEDGE_WIDTH, Session},
     state::State,
     storage::{synchronize_attempt, wait_until_discarded},
@@ -91,14 +95,24 @@ async fn run_attempt(
     mut on_event: impl FnMut(Event) + Send,
 ) -> Result<Registered, RegisterError> {
     let uses_email = batches.is_none();
-    let (attempt, fresh, early_work) = start_attempt(operation, address, uses_email).await?;
+    let (mut attempt, fresh, early_work) = start_attempt(operation, address, uses_email).await?;
     get_notice_terms(&fresh)?;
     if uses_email && !is_email_proof_available(fresh.get_network(), address) {
         return Err(RegisterError::UnlistedDomain(address.get_domain().to_owned()));
     }
-    let attempt = prepare_attempt(profile, attempt, &fresh, options).await?;
+    let header = fresh.get_mailbox_heads().checkpoint.get_header();
+    let (network, revocations) =
+        (fresh.get_network(), operation.get_exact_revocations(header).await?);
+    set_scope(&mut attempt.claim, network, &revocations, options.revoke_others);
+    let attempt = prepare_attempt(profile, attempt, (&fresh, &revocations), options).await?;
+    if is_pending(&attempt.claim, network, &revocations) {
+        if !options.revoke_others {
+            return Err(RegisterError::UnconfirmedRevocation);
+        }
+        // A full list fails before any mail is sent.
+        compute_price(&attempt.claim, network, &revocations)?;
+    }
     if uses_email {
-        let network = fresh.get_network();
         on_event(Event::SendEmail(ProofEmail {
             recipients: network.get_config().parameters.intake_addresses.clone(),
             text: ProofText { digest: attempt.claim.compute_digest(network).0 },
@@ -110,7 +124,8 @@ async fn run_attempt(
         (_, false, _) => Challenges::All,
     };
 
-    let state = State::new(attempt.clone(), fresh, operation.start_stopwatch(), uses_email);
+    let state =
+        State::new(attempt.clone(), fresh, revocations, operation.start_stopwatch(), uses_email);
     let state = watch::Sender::new(state);
     let read_proof = async {
         match batches {
@@ -179,7 +194,7 @@ async fn start_attempt(
 async fn prepare_attempt(
     profile: Option<&Profile>,
     mut attempt: Attempt,
-    fresh: &FreshCheckpoint,
+    agreed_state: (&FreshCheckpoint, &RevocationList),
     options: &RegisterOptions,
 ) -> Result<Attempt, RegisterError> {
     attempt.device_name = options.device_name.clone().unwrap_or_default();
@@ -191,7 +206,7 @@ async fn prepare_attempt(
             earlier.and_then(|it| DeviceName::parse(&it.label.name).ok()).unwrap_or_default();
     }
     let address = attempt.claim.address.clone();
-    let mut stored = attempt.select_or_insert(profile, fresh, options.restart).await?;
+    let mut stored = attempt.select_or_insert(profile, agreed_state, options.restart).await?;
     if stored.claim.address != address {
         return Err(RegisterError::OtherAttempt);
     }
@@ -281,9 +296,14 @@ mod tests {
                 let fresh = user.get_core().start_operation().get_fresh_checkpoint().await.unwrap();
                 let time_s =
                     round_claim_time(fresh.get_network().get_schedule(), fresh.get_time_ms());
-                let profile = user.get_profile();
+                let (profile, revocations) = (user.get_profile(), RevocationList::default());
                 let prepare = |address| {
-                    prepare_attempt(Some(profile), Attempt::new(&address, time_s), &fresh, &options)
+                    prepare_attempt(
+                        Some(profile),
+                        Attempt::new(&address, time_s),
+                        (&fresh, &revocations),
+                        &options,
+                    )
                 };
                 let (first, second) =
                     tokio::try_join!(prepare(get_ada()), prepare(other_address.clone())).unwrap();

@@ -16,7 +16,9 @@ use qcf_crypto::{
 use qcf_protocol::{
     Network, ServerIndex,
     archive::ARCHIVE_FLAG,
-    registration::{Claim, Generation, PostedNotice, ShareRequest, to_seconds},
+    registration::{
+        Claim, Generation, PostedNotice, ShareRequest, list_generation_keys, to_seconds,
+    },
     roster::get_fault_limit,
 };
 use tokio::sync::{mpsc, watch};
@@ -24,6 +26,7 @@ use tokio::sync::{mpsc, watch};
 use super::{
     RegisterError, Registered,
     attempt::round_claim_time,
+    revocation::list_history,
     state::{Server, State},
     window::CallWindow,
     work::WorkSolver,
@@ -61,7 +64,7 @@ pub(super) struct Session<'a> {
     /// Replaced when it expires.
     pub work: Mutex<Arc<WorkSolver>>,
     pub window: CallWindow,
-    /// The servers that have called this epoch outdated since the last checkpoint.
+    /// The servers that have called this epoch or generation outdated since the last checkpoint.
     pub later_epoch_servers: watch::Sender<BTreeSet<ServerIndex>>,
 }
 
@@ -90,8 +93,9 @@ impl<'a> Session<'a> {
             }
             state.attempt.pending_notice.take_if(|notice| notice.is_expired(&state.fresh));
         });
-        let State { attempt, fresh, .. } = &*state.borrow();
+        let State { attempt, fresh, revocations, .. } = &*state.borrow();
         let claim = attempt.claim.clone();
+        let history = list_history(&claim, &network, revocations);
         let work_time_s = match challenges {
             Challenges::All => round_claim_time(network.get_schedule(), fresh.get_time_ms()),
             // A server mails once for each puzzle, so a second mail needs another time.
@@ -111,7 +115,7 @@ impl<'a> Session<'a> {
             operation,
             state,
             network,
-            history: Vec::new(),
+            history,
             claim,
             opening_key: Arc::new(opening_key),
             signed_sealing_key: (sealing_key, signature),
@@ -170,10 +174,16 @@ impl<'a> Session<'a> {
             verifier = self.create_share_verifier(&tables).await;
         }
         let PostedNotice { notice, receipt: notice_receipt, .. } = posted;
-        let (keys, certificate, valid_share_count) = self.collect_keys(verifier?, shares).await?;
+        let (mut keys, certificate, valid_share_count) =
+            self.collect_keys(verifier?, shares).await?;
         // The certificate did not need these, but their senders are named all the same.
         let late_tokens = std::iter::from_fn(|| tokens.try_recv().ok()).collect();
         self.verify_tokens(late_tokens, Claim::encode_token_message).await?;
+        let generation_ids =
+            list_generation_keys(self.network.get_schedule(), &tables, &self.history);
+        let generation_keys = generation_ids.into_iter().zip(keys.split_off(tables.len()));
+        let generation_keys =
+            generation_keys.map(|((period, it), key)| (period, it, key)).collect();
         let mut keys = BTreeMap::from_iter(tables.into_iter().zip(keys));
         let archive_keys = keys.split_off(&ARCHIVE_FLAG);
         let credential = Credential {
@@ -182,6 +192,7 @@ impl<'a> Session<'a> {
             certificate,
             keys,
             archive_keys,
+            generation_keys,
         };
         let rejected_servers = self.state.borrow().get_progress().rejected_servers;
         Ok(Some(Registered {
@@ -212,11 +223,14 @@ impl<'a> Session<'a> {
                 result => result?,
             };
             self.later_epoch_servers.send_modify(BTreeSet::clear);
+            let has_same_history = self.check_history(&fresh).await?;
             let epoch = fresh.get_network().get_config().epoch;
             self.state.send_modify(|state| {
                 state.record_checkpoint(fresh, self.operation.start_stopwatch())
             });
-            if epoch != self.network.get_config().epoch || has_expired_notice(&self.state.borrow())
+            if !has_same_history
+                || epoch != self.network.get_config().epoch
+                || has_expired_notice(&self.state.borrow())
             {
                 return Ok(());
             }

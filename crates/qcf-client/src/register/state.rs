@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use qcf_mail::attestation::{Attestation, split_attestations};
 use qcf_protocol::{
     Network, ServerIndex,
-    registration::{CodeMac, MAX_CODES_PER_REQUEST, ProofError, Refusal, Step},
+    registration::{CodeMac, MAX_CODES_PER_REQUEST, ProofError, Refusal, RevocationList, Step},
     roster::{Member, get_fault_limit, get_quorum},
 };
 use tokio::sync::watch;
@@ -30,6 +30,8 @@ pub(super) struct State {
     pub is_finished: bool,
     /// At most a few seconds old.
     pub fresh: FreshCheckpoint,
+    /// The latest list under which the claim has been checked.
+    pub revocations: RevocationList,
     /// Runs from the arrival of `fresh`, which shows that the network had a quorum.
     pub fresh_stopwatch: Stopwatch,
     pub servers: Vec<Server>,
@@ -108,6 +110,7 @@ impl State {
     pub fn new(
         attempt: Attempt,
         fresh: FreshCheckpoint,
+        revocations: RevocationList,
         fresh_stopwatch: Stopwatch,
         uses_email: bool,
     ) -> Self {
@@ -117,6 +120,7 @@ impl State {
             is_finished: false,
             servers: vec![Server::default(); fresh.get_network().get_config().roster.members.len()],
             fresh,
+            revocations,
             fresh_stopwatch,
             uses_email,
             is_source_exhausted: false,

@@ -87,6 +87,9 @@ impl Transaction<'_> {
 
     fn check_recipient(&self, recipient: &Recipient) -> StorageResult<Result<Target, InputError>> {
         Ok(match recipient {
+            Recipient::Address { is_named: true, .. } if self.find_own_revocation()?.is_some() => {
+                Err(InputError::DeviceRevoked)
+            }
             Recipient::Address { address, is_named } => {
                 check_request(address, *is_named, self.get::<Identity>(&())?)
             }
@@ -272,7 +275,8 @@ fn check_request(
 fn check_reply(request: InboxEntry) -> Result<Target, InputError> {
     match (request.message.kind, request.capability) {
         (MessageKind::Request { sender }, Some(capability)) => {
-            Ok(Target::Reply { recipient: sender, capability })
+            // The sending device reads the mailbox of the address that it has named.
+            Ok(Target::Reply { recipient: sender.or(request.message.revoked_sender), capability })
         }
         _ => Err(InputError::NotARequest),
     }

@@ -97,7 +97,9 @@ pub(super) fn seal_content(
     // The time to create a record differs between requests and replies.
     let padding_start = Instant::now();
     let (network, slots) = (plan.get_checkpoint().get_network(), plan.list_slots());
-    let builders = slots[..slot_count].iter().map(|it| RecordBuilder::new(network, it));
+    let builders = slots[..slot_count]
+        .iter()
+        .map(|it| RecordBuilder::new(network, plan.get_revocations(), it));
     let builders = Vec::from_iter(builders);
     let sealed_draft = content.create_records(&builders)?;
     // Records are appended in the order of their slots, so a backup that a restore finds follows its note.

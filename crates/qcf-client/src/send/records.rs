@@ -9,7 +9,7 @@ use qcf_protocol::{
     constants::{MAX_NOTE_SIZE, SLOT_LIFETIME_MS},
     mixing::MixingSlot,
     note::{EncodedNote, NoteField},
-    registration::NamedSender,
+    registration::{NamedSender, RevocationList},
     reply::{MailboxPrefix, ReplyCapability, ReplyKey, SessionKey},
     thread::{ReplyTag, ThreadToken},
 };
@@ -55,6 +55,7 @@ impl fmt::Debug for Note {
 #[derive(Clone, Copy)]
 pub struct RecordBuilder<'a> {
     network: &'a Network,
+    revocations: &'a RevocationList,
     period: u32,
     expiry_s: u32,
     /// The agreed time by which the slot's records are saved, unless there is an outage.
@@ -63,10 +64,13 @@ pub struct RecordBuilder<'a> {
 }
 
 impl<'a> RecordBuilder<'a> {
-    pub fn new(network: &'a Network, slot: &MixingSlot) -> Self {
+    /// `revocations` are those of the send's terms. Under an older list, a revoked device could read the
+    /// records.
+    pub fn new(network: &'a Network, revocations: &'a RevocationList, slot: &MixingSlot) -> Self {
         let release_deadline_ms = slot.end_ms + SLOT_LIFETIME_MS;
         Self {
             network,
+            revocations,
             period: slot.period,
             expiry_s: slot.expiry_s,
             release_deadline_ms,
@@ -173,14 +177,22 @@ impl<'a> RecordBuilder<'a> {
     ) -> (Submission, ReplyKey) {
         let log = self.network.select_request_log(self.period, recipient);
         let plaintext = &plaintext.clone().with_reply_mailbox(self.reply_mailbox);
-        let (record, secret) =
-            Record::encrypt(self.network, recipient, log, self.expiry_s, ephemeral, plaintext);
+        let generation = self.revocations.get_generation(self.network, recipient);
+        let (record, secret) = Record::encrypt_for_generation(
+            self.network,
+            (recipient, generation),
+            log,
+            self.expiry_s,
+            ephemeral,
+            plaintext,
+        );
         (
             Submission { log, record, work: None },
             ReplyKey::new(
                 ReplyCapability::new(&record, &secret).with_mailbox(self.reply_mailbox),
                 ephemeral,
-            ),
+            )
+            .with_generation(generation),
         )
     }
 

@@ -96,7 +96,7 @@ impl Simulation {
         let ledger = &self.lock().ledger;
         let number = ledger.network.get_open_slots(ledger.time_ms).start;
         let slot = ledger.network.get_mixing_slot(number).unwrap();
-        create(RecordBuilder::new(&ledger.network, &slot))
+        create(RecordBuilder::new(&ledger.network, &Default::default(), &slot))
     }
 
     pub fn save_record(&self, submission: &Submission) {

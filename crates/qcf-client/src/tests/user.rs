@@ -95,6 +95,7 @@ impl Simulation {
             device_key,
             certificate: ledger.certify_claim(&claim, &claim.encode_sender_message(network)),
             keys: claim.get_periods(network).map(extract_key).collect(),
+            generation_keys: Vec::new(),
             archive_keys: claim.list_archives(network).map(extract_key).collect(),
         }
     }

@@ -137,6 +137,22 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await client.register_address(address, proof, recorder)
         self.assertEqual(await client.get_address(), address)
 
+    async def test_revocation_cuts_off_the_other_device(self) -> None:
+        address = "rey@news.example"
+        phone, laptop = await self.open_client("rey-1"), await self.open_client("rey-2")
+        proof = qcf.Proof.MAILDIR(str(CLUSTER_DIRECTORY / "mail" / address))
+        await phone.register_address(address, proof, RegisterRecorder())
+        self.assertIn("secure your email", qcf.get_revocation_warning())
+        await laptop.register_address(
+            address, proof, RegisterRecorder(), revoke_others=True
+        )
+        for client in (phone, laptop):
+            await client.fetch()
+        status = (await phone.get_completeness()).key_status
+        self.assertIsInstance(status, qcf.KeyStatus.REVOKED)
+        devices = await laptop.list_devices()
+        self.assertEqual([device.is_revoked for device in devices], [False, True])
+
     async def test_imap_login_fails_before_any_mail_is_requested(self) -> None:
         async def refuse_logins(
             reader: asyncio.StreamReader, writer: asyncio.StreamWriter

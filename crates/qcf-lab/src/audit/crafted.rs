@@ -151,7 +151,9 @@ fn craft_record(
     index: usize,
 ) -> Result<(LogId, Record)> {
     let note = Note::new(index.to_string())?;
-    let builder = RecordBuilder::new(network, slot);
+    // The target has revoked no device.
+    let revocations = Default::default();
+    let builder = RecordBuilder::new(network, &revocations, slot);
     let (request, _) = builder.create_request(target, &note);
     let Credential { certificate, device_key, .. } = attacker;
     let submission = match index % KIND_COUNT {

@@ -34,6 +34,8 @@ pub struct Phone {
     source: Client,
     /// The reporter's address, and an unregistered address in the same mailbox.
     pub addresses: [Address; 2],
+    /// An address in that mailbox whose owner has revoked her other devices.
+    revoked_address: Address,
     certificate: OwnershipCertificate,
     /// The request that the reporter's replies answer.
     request_id: Digest,
@@ -43,6 +45,7 @@ pub struct Phone {
 enum Kind {
     ToRegistered,
     ToUnregistered,
+    ToRevoked,
     Reply,
 }
 
@@ -69,9 +72,9 @@ impl Experiment<'_> {
         .await
     }
 
-    /// Returns the results, and whether sends to both addresses had identical sizes.
+    /// Returns the results, and whether sends to all three addresses had identical sizes.
     pub fn observe_traffic(&self, phones: &[Phone]) -> Result<(Results, bool)> {
-        let kinds = [Kind::ToRegistered, Kind::ToUnregistered, Kind::Reply];
+        let kinds = [Kind::ToRegistered, Kind::ToUnregistered, Kind::ToRevoked, Kind::Reply];
         let queue = TrialQueue::new(&kinds, self.pair_count);
         let trials = run_workers(phones, |phone| self.run_trials(phone, &queue))?;
         let select = |kind| trials.iter().filter(move |trial| trial.kind == kind);
@@ -84,6 +87,10 @@ impl Experiment<'_> {
         let probes = [Kind::ToUnregistered, Kind::ToRegistered];
         let mut results = Results::default();
         results.add("Registered? From a source's sizes and timing", &probes.map(select_sends));
+        results.add(
+            "Revoked? From a source's sizes and timing",
+            &[Kind::ToRevoked, Kind::ToRegistered].map(select_sends),
+        );
         results
             .add("Registered? From a probe and the next two fetches", &probes.map(select_fetches));
         results.add(
@@ -121,21 +128,26 @@ impl Experiment<'_> {
             "Which of two addresses? From the record",
             &compare_records(&requests[0], &requests[1]),
         );
-        Ok((results, select_sizes(probes[0]) == select_sizes(probes[1])))
+        let has_same_sizes = |kind| select_sizes(kind) == select_sizes(Kind::ToRegistered);
+        Ok((results, has_same_sizes(Kind::ToUnregistered) && has_same_sizes(Kind::ToRevoked)))
     }
 
     async fn create_phone(&self, index: usize, address: Address) -> Result<Phone> {
         let mailbox = self.cluster.get_mailbox(&address);
-        let neighbor =
-            list_addresses("absent").find(|other| self.cluster.get_mailbox(other) == mailbox);
+        let [neighbor, revoked_address] = ["absent", "revoked"].map(|prefix| {
+            let address = list_addresses(prefix).find(|it| self.cluster.get_mailbox(it) == mailbox);
+            address.expect("the list is infinite")
+        });
+        let revoker = self.cluster.create_client(&self.core, &format!("revoker-{index}"))?;
+        self.cluster.register_device(&revoker, &revoked_address, true).await?;
         let reporter = self.cluster.create_client(&self.core, &format!("reporter-{index}"))?;
         let source = self.cluster.create_client(&self.core, &format!("source-{index}"))?;
         let certificate =
             self.cluster.register(&reporter, &address).await?.credential.certificate.clone();
         let request_id = require_saved(source.send(&address, &draw_note()).await?)?;
         reporter.fetch(&FetchOptions::default()).await?;
-        let addresses = [address, neighbor.expect("the list is infinite")];
-        Ok(Phone { reporter, source, addresses, certificate, request_id })
+        let addresses = [address, neighbor];
+        Ok(Phone { reporter, source, addresses, revoked_address, certificate, request_id })
     }
 
     async fn run_trials(&self, phone: &Phone, queue: &TrialQueue<Kind>) -> Result<Vec<Trial>> {
@@ -174,6 +186,7 @@ impl Experiment<'_> {
         let report = match kind {
             Kind::ToRegistered => phone.source.send(&phone.addresses[0], &note).await?,
             Kind::ToUnregistered => phone.source.send(&phone.addresses[1], &note).await?,
+            Kind::ToRevoked => phone.source.send(&phone.revoked_address, &note).await?,
             Kind::Reply => phone.reporter.reply(&phone.request_id, &note).await?,
         };
         match report.outcome {

@@ -24,7 +24,9 @@ pub use message::{
 pub use named::{NamedRequest, NamedSender, NoteTooLong};
 pub use notice::{Notice, PostedNotice, is_notice_in_time, verify_notice};
 pub use proof_error::ProofError;
-pub use revocation::{AddressDigests, MAX_REVOCATION_COUNT, Revocation, RevocationError};
+pub use revocation::{
+    AddressDigests, MAX_BLOCK_REVOCATION_COUNT, MAX_REVOCATION_COUNT, Revocation, RevocationError,
+};
 pub use revocation_list::{RevocationEntry, RevocationHead, RevocationList, RevocationSuffix};
 
 /// A registration yields the keys of this many periods after the current one.

@@ -15,6 +15,8 @@ use crate::{Address, Network, VerifyError, error::require, mixing::MixingError};
 
 /// 160 KiB, which every sender downloads.
 pub const MAX_REVOCATION_COUNT: usize = 8192;
+/// Each makes a server hash the list again, before it has verified any proof of the block.
+pub const MAX_BLOCK_REVOCATION_COUNT: u32 = 16;
 /// From this length on, the list takes only listed addresses.
 const MAX_UNLISTED_COUNT: usize = MAX_REVOCATION_COUNT / 2;
 /// An address with this many entries counts as unlisted, so that one account cannot fill the list.
@@ -35,10 +37,17 @@ pub struct AddressDigests {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Revocation {
     pub digests: AddressDigests,
+    /// From [`AddressDigests::find_listing_index`], so that a server need not hash every listing.
+    pub listing_index: Option<u32>,
     pub certificate: OwnershipCertificate,
     /// That of `work`. It must reach the price when a block takes the revocation.
     pub difficulty: u32,
     pub work: Work,
+}
+
+enum Listing<'a> {
+    Domain(&'a str),
+    Desk(&'a Address),
 }
 
 /// Why a list does not take a revocation.
@@ -52,6 +61,8 @@ pub enum RevocationError {
         "the list of revocations has {entry_count} entries, which is its limit for this address"
     )]
     ListFull { entry_count: usize },
+    #[error("the block has {MAX_BLOCK_REVOCATION_COUNT} revocations, which is the limit")]
+    BlockFull,
     #[error("the work of the revocation is invalid, or below the difficulty {difficulty}")]
     InsufficientWork { difficulty: u32 },
 }
@@ -73,12 +84,17 @@ impl AddressDigests {
         encode_labeled("qcf-v3-revocation", &(network.get_id(), self, device_key, time_s, scope))
     }
 
-    /// Returns whether the operators list the domain for one-email proofs, or the address as a desk.
-    fn is_listed(&self, network: &Network) -> bool {
-        let parameters = &network.get_config().parameters;
-        let mut desks = parameters.layouts.iter().flat_map(|layout| &layout.desks);
-        parameters.dkim_domains.iter().any(|domain| hash_domain(network, domain) == self.domain)
-            || desks.any(|desk| hash_address(network, desk) == self.address)
+    /// Returns an index of the domain or the address among the domains for one-email proofs, which the
+    /// desks of each layout follow.
+    pub fn find_listing_index(&self, network: &Network) -> Option<u32> {
+        list_listings(network).position(|it| self.has_listing(network, it)).map(|it| it as u32)
+    }
+
+    fn has_listing(&self, network: &Network, listing: Listing) -> bool {
+        match listing {
+            Listing::Domain(domain) => hash_domain(network, domain) == self.domain,
+            Listing::Desk(address) => hash_address(network, address) == self.address,
+        }
     }
 }
 
@@ -119,12 +135,12 @@ impl RevocationList {
         &self,
         network: &Network,
         digests: &AddressDigests,
+        listing_index: Option<u32>,
     ) -> Result<u32, RevocationError> {
         let entry_count = self.get_entries().len();
-        // Below that length both classes have one price, and no domain need be hashed.
-        let is_listed = entry_count >= DOUBLING_ENTRY_COUNT
-            && self.list_generations(&digests.address).count() < MAX_LISTED_ENTRY_COUNT
-            && digests.is_listed(network);
+        let listing = listing_index.and_then(|index| list_listings(network).nth(index as usize));
+        let is_listed = listing.is_some_and(|it| digests.has_listing(network, it))
+            && self.list_generations(&digests.address).count() < MAX_LISTED_ENTRY_COUNT;
         let (max_count, doubling_count) = match is_listed {
             true => (MAX_REVOCATION_COUNT, 0),
             false => (MAX_UNLISTED_COUNT, entry_count / DOUBLING_ENTRY_COUNT),
@@ -154,7 +170,7 @@ impl RevocationList {
         if !is_ordered || check_claim_time(certificate.time_s, to_seconds(time_ms)).is_err() {
             return Err(RevocationError::InvalidClaim);
         }
-        match self.compute_price(network, digests)? {
+        match self.compute_price(network, digests, revocation.listing_index)? {
             difficulty if revocation.difficulty < difficulty => {
                 Err(RevocationError::InsufficientWork { difficulty })
             }
@@ -165,6 +181,12 @@ impl RevocationList {
 
 pub(super) fn hash_address(network: &Network, address: &Address) -> Digest {
     hash_labeled("qcf-v3-revoked-address", &(network.get_id(), address))
+}
+
+fn list_listings(network: &Network) -> impl Iterator<Item = Listing<'_>> {
+    let parameters = &network.get_config().parameters;
+    let desks = parameters.layouts.iter().flat_map(|layout| &layout.desks).map(Listing::Desk);
+    parameters.dkim_domains.iter().map(|domain| Listing::Domain(domain)).chain(desks)
 }
 
 fn hash_domain(network: &Network, domain: &str) -> Digest {

@@ -7,6 +7,8 @@ use qcf_protocol::{
     assert_refused,
     codec::encode,
     delay::{MAX_EXTENDED_PERIOD_COUNT, MAX_PERIOD_COUNT},
+    mixing::Transaction,
+    registration::{AddressDigests, Claim, ClaimScope, Revocation, RevocationHead, to_seconds},
     testing::START_MS,
 };
 
@@ -35,6 +37,59 @@ fn append_block_after(chain: &mut TestChain, duration_ms: u64) -> Header {
 
 fn run_for_minutes(chain: &mut TestChain, minute_count: u64) -> Header {
     (0..minute_count).map(|_| append_block_after(chain, MINUTE_MS)).last().unwrap()
+}
+
+#[test]
+fn a_revocation_is_in_the_summary_and_ends_with_the_last_period_of_the_old_keys() {
+    let mut chain = create_chain(1);
+    let (network, time_ms) = (chain.test.network.clone(), chain.ledger.time_ms + 1);
+    let claim = Claim {
+        address: qcf_protocol::Address::parse("ada@news.example").unwrap(),
+        device_key: qcf_crypto::ed25519::PublicKey([1; 32]),
+        time_s: to_seconds(time_ms),
+        scope: ClaimScope { generation: None, is_revoking: true },
+    };
+    // The executor leaves the proofs to the voter.
+    let revocation = Revocation {
+        digests: AddressDigests::new(&network, &claim.address),
+        listing_index: None,
+        certificate: chain.test.certify_claim(&claim, &[]),
+        difficulty: u32::MAX,
+        work: qcf_crypto::work::Work([0; 4]),
+    };
+    let create_body = |address_bytes: &[u8]| {
+        let create_transaction = |byte: &u8| {
+            let mut revocation = Box::new(revocation.clone());
+            revocation.digests.address.0[0] ^= byte;
+            Transaction::Revocation(revocation).into()
+        };
+        Body {
+            transactions: address_bytes.iter().map(create_transaction).collect(),
+            ..Body::default()
+        }
+    };
+    for address_bytes in [vec![0, 0], Vec::from_iter(0..17)] {
+        assert!(chain.append_body(time_ms, create_body(&address_bytes)).is_err());
+    }
+    let executed = chain.append_body(time_ms, create_body(&Vec::from_iter(0..16))).unwrap();
+    let header = executed.block.header.clone();
+    assert!(chain.append_body(time_ms + 1, create_body(&[0])).is_err());
+
+    let summary = encode(&Summary::new(&chain.test.certify(header), &chain.ledger));
+    let verify_summary =
+        |bytes: &[u8]| borsh::from_slice::<Summary>(bytes).unwrap().verify(&network);
+    verify_summary(&summary).unwrap();
+    let (mut altered, list) = (summary.clone(), encode(&chain.ledger.get_revocations()));
+    altered[summary.windows(list.len()).position(|it| it == list).unwrap() + 8] ^= 1;
+    assert!(verify_summary(&altered).is_err());
+
+    let last_period = claim.get_key_generation().unwrap().get_last_period(&SCHEDULE);
+    while chain.ledger.list_periods().next() <= Some(last_period) {
+        assert_eq!(chain.ledger.get_revocations().get_entries().len(), 16);
+        append_block_after(&mut chain, 10 * MINUTE_MS);
+    }
+    let list = chain.ledger.get_revocations();
+    assert_eq!((list.get_count(), list.get_entries().len()), (16, 0));
 }
 
 #[test]
@@ -83,7 +138,8 @@ fn repeated_outages_retain_a_bounded_number_of_tables() {
         let duration_ms = SCHEDULE.get_period_start_ms(period) - chain.ledger.time_ms;
         let header = append_block_after(&mut chain, duration_ms);
         assert!(header.list_periods(&SCHEDULE).len() <= MAX_PERIOD_COUNT);
-        assert!(encode(&header).len() <= MAX_HEADER_SIZE);
+        let revocations = Some(RevocationHead { count: 1, digest: Digest([0; 32]) });
+        assert!(encode(&Header { revocations, ..header }).len() <= MAX_HEADER_SIZE);
     }
     assert_eq!(chain.ledger.list_periods().count(), MAX_EXTENDED_PERIOD_COUNT + 3);
     assert_eq!(chain.ledger.list_tables(true).count(), 6);

@@ -77,13 +77,13 @@ impl App {
             @for notice in notices.iter().rev().take(MAX_NOTICE_BANNER_COUNT) {
                 .banner.danger role="alert" {
                     (describe_foreign_registration(notice).unwrap_or_default()) " "
-                    a href="register#devices" { "See your devices" }
+                    a href="register#devices" { "See your devices" } " or " a href="register#revoke" { "revoke them" } "."
                 }
             }
             @if notices.len() > MAX_NOTICE_BANNER_COUNT {
                 .banner.danger role="alert" {
                     "In all, " (notices.len()) " unknown devices have registered this address. "
-                    a href="register#devices" { "See your devices" }
+                    a href="register#devices" { "See your devices" } " or " a href="register#revoke" { "revoke them" } "."
                 }
             }
             @for warning in &completeness.warnings {

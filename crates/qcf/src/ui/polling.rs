@@ -90,7 +90,7 @@ impl Polling {
             LastFetch::Failed(error) => {
                 Label::Stale { cause: Some(format!("{error} {RETRY_TEXT}")) }
             }
-            _ if completeness.key_status == Some(KeyStatus::Expired) => {
+            _ if completeness.key_status.is_some_and(KeyStatus::needs_registration) => {
                 Label::Stale { cause: None }
             }
             _ if completeness.mailboxes.iter().any(|it| it.state == MailboxState::Unfinished) => {

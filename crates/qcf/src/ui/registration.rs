@@ -36,6 +36,7 @@ pub struct Status {
     pub address: Address,
     pub device_name: DeviceName,
     pub uses_email: bool,
+    pub is_revoking: bool,
     pub email: Option<ProofEmail>,
     pub progress: Progress,
     /// `None` while it runs.
@@ -64,6 +65,7 @@ impl Registration {
             address: address.clone(),
             device_name: options.device_name.clone().unwrap_or_default(),
             uses_email,
+            is_revoking: options.revoke_others,
             email: None,
             progress: Progress::default(),
             result: None,

@@ -38,6 +38,7 @@ mod prompts;
 mod queue;
 mod registration;
 mod resources;
+mod revocation;
 mod sending;
 mod storage;
 #[cfg(target_os = "linux")]

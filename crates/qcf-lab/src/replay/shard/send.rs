@@ -130,6 +130,8 @@ pub(super) fn encrypt_note(
     recipient: &Address,
     note: &Note,
 ) -> (LogId, Record) {
-    let (submission, _) = RecordBuilder::new(network, slot).create_request(recipient, note);
+    // No user of a trace revokes a device.
+    let (submission, _) =
+        RecordBuilder::new(network, &Default::default(), slot).create_request(recipient, note);
     (submission.log, submission.record)
 }

@@ -75,6 +75,7 @@ pub struct Executor<'a> {
     derived_appends: Vec<Append>,
     proof_contexts: Vec<ProofContext>,
     transactions_size: usize,
+    revocation_count: u32,
     keys: HashMap<IndexKey, u64>,
     changed_logs: BTreeSet<LogId>,
 }
@@ -227,6 +228,7 @@ impl<'a> Executor<'a> {
             derived_appends: Vec::new(),
             proof_contexts: Vec::new(),
             transactions_size: 0,
+            revocation_count: 0,
             keys: HashMap::new(),
             changed_logs: BTreeSet::new(),
         })

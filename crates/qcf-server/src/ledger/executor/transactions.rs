@@ -10,6 +10,7 @@ use qcf_protocol::{
         MAX_BLOCK_TRANSACTIONS_SIZE, ManifestEntry, ManifestPart, MixingError, SliceResult,
         StoredEnvelope, TableKind, Transaction, get_manifest_log,
     },
+    registration::{MAX_BLOCK_REVOCATION_COUNT, RevocationError},
 };
 
 use super::{Append, Executor, Invalid, RecordHashes};
@@ -44,6 +45,9 @@ impl Executor<'_> {
             }
             Transaction::Handover(change) => self.get_mixing_mut().add_handover(change),
             Transaction::Revocation(revocation) => {
+                let has_capacity = self.revocation_count < MAX_BLOCK_REVOCATION_COUNT;
+                require(has_capacity, MixingError::from(RevocationError::BlockFull))?;
+                self.revocation_count += 1;
                 let entry = revocation.to_entry().expect("the claim revokes");
                 self.get_mixing_mut().revocations.push_entry(entry);
             }

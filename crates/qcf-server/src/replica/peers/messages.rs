@@ -42,8 +42,8 @@ pub const MAX_PENDING_TRANSACTIONS_SIZE: usize = 400 << 10;
 /// The most records with work that an honest leader proposes. Every origin of any roster can have one.
 pub const MAX_COMPACT_SUBMISSION_COUNT: usize = MAX_SERVER_COUNT;
 /// A header with the roots of three periods and two archives has 357 bytes. Six extended periods
-/// add 8 archives at most, which makes 882.
-pub const MAX_HEADER_SIZE: usize = 896;
+/// add 8 archives at most, which makes 882, and the head of the revocations adds 37.
+pub const MAX_HEADER_SIZE: usize = 928;
 /// The blocks in one response: more than a server keeps in memory.
 pub const MAX_RESPONSE_BLOCK_COUNT: usize = 128;
 /// The logs of the largest table.

@@ -15,6 +15,10 @@ use crate::{
     outcome::{CommandResult, Report},
 };
 
+/// Ends a sentence about an unknown device.
+pub const REVOCATION_COMMAND: &str =
+    "`qcf register ADDRESS --revoke-others` revokes all devices but this one.";
+
 #[derive(Args)]
 pub struct DismissArguments {
     /// The id of a warning, or its first 8 digits or more
@@ -93,6 +97,7 @@ impl CompletenessJson {
                 KeyStatus::Valid => "valid",
                 KeyStatus::Expiring { .. } => "expiring",
                 KeyStatus::Expired => "expired",
+                KeyStatus::Revoked { .. } => "revoked",
             }),
             missed_periods: completeness.list_missed_periods(),
             stored_warnings: stored_warnings.collect(),
@@ -117,7 +122,9 @@ pub fn list_warnings(completeness: &Completeness, notices: &[Message]) -> Vec<St
     let describe_notice = |notice: &Message| {
         let (text, id) =
             (describe_foreign_registration(notice)?, format_short_id(&notice.device.as_ref()?.id));
-        Some(format!("{text} `qcf devices --trust {id}` marks it, and ends this warning."))
+        Some(format!(
+            "{text} `qcf devices --trust {id}` marks it, and ends this warning. Otherwise, {REVOCATION_COMMAND}"
+        ))
     };
     let key_warning = completeness
         .key_status

@@ -4,7 +4,10 @@ use clap::Args;
 use qcf_client::Device;
 use serde_json::json;
 
-use super::context::{ProfileArguments, convert_error};
+use super::{
+    completeness::REVOCATION_COMMAND,
+    context::{ProfileArguments, convert_error},
+};
 use crate::{
     describe::{
         UNKNOWN_DEVICE_ADVICE, describe_completeness, describe_device, describe_device_list,
@@ -42,6 +45,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
             "name": device.label.name,
             "is_own": device.is_own,
             "is_this_profile": device.is_this_profile,
+            "is_revoked": device.is_revoked,
             "time_ms": device.time_ms,
             "keys_start_ms": device.keys_start_ms,
             "keys_end_ms": device.label.keys_end_ms,
@@ -54,9 +58,9 @@ pub fn run(arguments: Arguments) -> CommandResult {
         "checked_time_ms": completeness.get_checked_time_ms(),
     });
     let mut paragraphs: Vec<_> = devices.iter().enumerate().map(format_device).collect();
-    if devices.iter().any(|device| !device.is_own) {
+    if devices.iter().any(|device| !device.is_own && !device.is_revoked) {
         paragraphs
-            .push(format!("{UNKNOWN_DEVICE_ADVICE} `qcf devices --trust ID` marks a device."));
+            .push(format!("{UNKNOWN_DEVICE_ADVICE} `qcf devices --trust ID` marks a device, and {REVOCATION_COMMAND}"));
     }
     paragraphs.push(match devices.is_empty() {
         true => "The profile has no registered address.".to_owned(),
@@ -71,13 +75,18 @@ pub fn run(arguments: Arguments) -> CommandResult {
 
 fn format_device((index, device): (usize, &Device)) -> String {
     let state = match (device.is_this_profile, device.is_own) {
+        (true, _) if index == 0 && device.is_revoked => "This profile, REVOKED",
+        _ if device.is_revoked => "Revoked",
         (true, _) if index == 0 => "This profile",
         (true, _) => "This profile's other registration",
         (false, true) => "Trusted",
         (false, false) => "UNKNOWN",
     };
-    let end =
-        device.label.keys_end_ms.map(|it| format!(", reads requests until {}", format_time(it)));
+    let end = device
+        .label
+        .keys_end_ms
+        .filter(|_| !device.is_revoked)
+        .map(|it| format!(", reads requests until {}", format_time(it)));
     let (label, time) = (describe_device(&device.label), format_time(device.time_ms));
     let exposure = describe_exposure(device).map(|text| format!("\n  {text}")).unwrap_or_default();
     format!("{state}: {label}\n  registered {time}{}{exposure}", end.unwrap_or_default())

@@ -252,7 +252,7 @@ fn describe_result(report: &FetchReport) -> String {
         (Freshness::Fresh, Freshness::Fresh) => sentence,
         (Freshness::Fresh, Freshness::Stale) => format!("What was read is fresh. {sentence}"),
         (Freshness::Stale, Freshness::Fresh) => "STALE. Fetch again later.".to_owned(),
-        _ if completeness.key_status == Some(KeyStatus::Expired) => {
+        _ if completeness.key_status.is_some_and(KeyStatus::needs_registration) => {
             format!("STALE. {sentence} No fetch can change that until you run `qcf register`.")
         }
         _ => format!("STALE. {sentence} Fetch again later, or run `qcf watch`."),

@@ -6,7 +6,8 @@ use serde::Serialize;
 use crate::{
     describe::{
         describe_answer_state, describe_answered_reply, describe_foreign_registration,
-        describe_log, describe_notice, encode_session_key, format_short_id, format_time,
+        describe_log, describe_notice, describe_revoked_sender, encode_session_key,
+        format_short_id, format_time,
     },
     outcome::Format,
     terminal::quote_text,
@@ -30,6 +31,7 @@ pub struct MessageJson<'a> {
     reply_deadline_ms: Option<u64>,
     note: &'a str,
     sender: Option<&'a Address>,
+    revoked_sender: Option<&'a Address>,
     sender_warning: Option<String>,
     session_key: Option<String>,
     request_id: Option<Digest>,
@@ -63,7 +65,9 @@ impl<'a> MessageJson<'a> {
             reply_deadline_ms: message.reply_deadline_ms,
             note: &message.note,
             sender: None,
-            sender_warning: message.find_sender_hint().map(|hint| hint.to_string()),
+            revoked_sender: message.revoked_sender.as_ref(),
+            sender_warning: (message.find_sender_hint().map(|hint| hint.to_string()))
+                .or_else(|| describe_revoked_sender(message)),
             session_key: None,
             request_id: None,
             own_device: None,
@@ -107,6 +111,9 @@ pub fn format_message(message: &Message) -> String {
             ),
             note(),
         ),
+        MessageKind::Request { .. } if let Some(warning) = describe_revoked_sender(message) => {
+            (format!("Request, NOT verified\n  WARNING: {warning}"), note())
+        }
         MessageKind::Request { sender: None } => ("Anonymous request".to_owned(), note()),
         MessageKind::Request { sender: Some(sender) } => (format_sender_title(sender), note()),
         MessageKind::Reply { request_id, session_key } => (

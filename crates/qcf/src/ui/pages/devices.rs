@@ -45,6 +45,8 @@ pub fn render_devices(devices: &[Device], completeness: &Completeness) -> Markup
 
 fn render_device(device: &Device, is_first: bool) -> Markup {
     let (tone, state, action) = match (device.is_this_profile, device.is_own) {
+        (true, _) if is_first && device.is_revoked => (Tone::Danger, "This device, revoked", None),
+        _ if device.is_revoked => (Tone::Caution, "Revoked", None),
         (true, _) if is_first => (Tone::Good, "This device", None),
         (true, _) => (Tone::Good, "This device's other registration", None),
         (false, true) => (Tone::Good, "Trusted", Some("Stop trusting")),
@@ -59,7 +61,7 @@ fn render_device(device: &Device, is_first: bool) -> Markup {
             }
             p.hint {
                 "Registered " (format_minute(device.time_ms))
-                @if let Some(end_ms) = device.label.keys_end_ms { ", reads requests until " (format_minute(end_ms)) }
+                @if let Some(end_ms) = device.label.keys_end_ms.filter(|_| !device.is_revoked) { ", reads requests until " (format_minute(end_ms)) }
             }
             @if let Some(text) = describe_exposure(device) { p { (text) } }
             @if let Some(text) = action {

@@ -11,7 +11,10 @@ use super::{
     write::{DraftQuery, render_reply_form},
 };
 use crate::{
-    describe::{describe_answer_state, describe_answered_reply, describe_log, describe_notice},
+    describe::{
+        describe_answer_state, describe_answered_reply, describe_log, describe_notice,
+        describe_revoked_sender,
+    },
     ui::{
         format::{render_address, render_note, render_time},
         layout::{PageError, PageResult, Section, Tone, render_badge, render_delete_box},
@@ -64,6 +67,9 @@ pub fn render_title(message: &Message) -> Markup {
     html! {
         @match &message.kind {
             MessageKind::Request { .. } if message.is_follow_up => strong { "Follow-up from the same source" },
+            MessageKind::Request { .. } if message.revoked_sender.is_some() => {
+                strong { "Unverified sender" } " " (render_badge(Tone::Danger, "Revoked device"))
+            }
             MessageKind::Request { sender: None } => strong { "Anonymous source" },
             MessageKind::Request { sender: Some(sender) } => {
                 strong { (render_address(sender)) } " " (render_badge(Tone::Good, "Verified sender"))
@@ -72,6 +78,9 @@ pub fn render_title(message: &Message) -> Markup {
                 }
             }
             MessageKind::Reply { .. } => strong { "Reply to your request" },
+            MessageKind::Notice { .. } if message.has_revoked_keys => {
+                strong { "Registration notice" } " " (render_badge(Tone::Caution, "Revoked device"))
+            }
             MessageKind::Notice { is_own_device: true, .. } => strong { "Registration notice" },
             MessageKind::Notice { is_own_device: false, .. } => {
                 strong { "Registration notice" } " " (render_badge(Tone::Danger, "Another device"))
@@ -81,6 +90,13 @@ pub fn render_title(message: &Message) -> Markup {
 }
 
 pub fn render_body(message: &Message) -> Markup {
+    html! {
+        @if let Some(warning) = describe_revoked_sender(message) { p.banner.danger { (warning) } }
+        (render_text(message))
+    }
+}
+
+fn render_text(message: &Message) -> Markup {
     match describe_notice(message) {
         Some(text) => html! { p.muted { (text) } },
         None => render_note(&message.note),

@@ -8,8 +8,8 @@ use maud::{Markup, html};
 use qcf_client::{
     Address, KeyStatus,
     register::{
-        DeviceName, FixedCodes, ProofEmail, RegisterOptions, UnfinishedRegistration,
-        is_email_proof_available,
+        DeviceName, FixedCodes, ProofEmail, REVOCATION_WARNING, RegisterOptions,
+        UnfinishedRegistration, is_email_proof_available,
     },
 };
 
@@ -36,6 +36,7 @@ struct StartForm {
     address: String,
     device_name: String,
     uses_codes: bool,
+    revokes_others: bool,
     /// The address that the user may confirm in spite of a hint.
     doubtful_address: Option<Address>,
 }
@@ -46,6 +47,7 @@ impl From<&PostedForm> for StartForm {
             address: form.get_text("address"),
             device_name: form.get_text("device_name"),
             uses_codes: form.has_field("uses_codes"),
+            revokes_others: form.has_field("revokes_others"),
             doubtful_address: None,
         }
     }
@@ -89,11 +91,19 @@ pub async fn start_registration(app: AppState, form: PostedForm) -> PageResult {
         let content = render_start(&app, &start_form).await?;
         return app.render_rejected_form(Section::Address, &cause, content).await;
     }
+    if form.has_field("revokes_others") && !form.has_field("confirms_revocation") {
+        let content = render_confirmation(&address, &StartForm::from(&form));
+        return app.render_page(Section::Address, content).await;
+    }
+    // The page offers only to continue or to cancel an unfinished registration.
+    let unfinished = load_unfinished_registration(&app).await?.filter(|it| it.address == address);
     let uses_email = !form.has_field("uses_codes")
         && is_email_proof_available(&app.client.get_core().get_network(), &address);
     let options = RegisterOptions {
         resend: form.has_field("resend"),
         device_name,
+        revoke_others: form.has_field("revokes_others")
+            || unfinished.is_some_and(|it| it.is_revoking),
         ..RegisterOptions::default()
     };
     app.registration.start(app.client.clone(), address, uses_email, options);
@@ -117,7 +127,7 @@ pub async fn add_codes(app: AppState, form: PostedForm) -> PageResult {
             app.client.clone(),
             unfinished.address,
             false,
-            RegisterOptions::default(),
+            RegisterOptions { revoke_others: unfinished.is_revoking, ..RegisterOptions::default() },
         );
         app.registration.add_codes(codes);
         return redirect_when_settled(&app).await;
@@ -189,7 +199,7 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
 
 fn render_unfinished(unfinished: &UnfinishedRegistration) -> Markup {
     html! {
-        (render_heading(&unfinished.address))
+        (render_heading(&unfinished.address, unfinished.is_revoking))
         p.status role="status" {
             (render_badge(Tone::Caution, "Paused")) " It can continue within a day of its start. After that, Continue starts a new one."
             @if unfinished.code_count > 0 { " Codes stored so far: " (unfinished.code_count) "." }
@@ -203,8 +213,25 @@ fn render_unfinished(unfinished: &UnfinishedRegistration) -> Markup {
     }
 }
 
-fn render_heading(address: &Address) -> Markup {
-    html! { .heading { h1.compact { "Registering " (render_address(address)) } (render_action("cancel-registration", "Cancel")) } }
+fn render_heading(address: &Address, is_revoking: bool) -> Markup {
+    let action = if is_revoking { "Revoking the other devices of " } else { "Registering " };
+    html! { .heading { h1.compact { (action) (render_address(address)) } (render_action("cancel-registration", "Cancel")) } }
+}
+
+fn render_confirmation(address: &Address, form: &StartForm) -> Markup {
+    html! {
+        .heading { h1.compact { "Revoke the other devices of " (render_address(address)) "?" } }
+        form.card method="post" action="register" {
+            p { (REVOCATION_WARNING) }
+            input type="hidden" name="address" value=(address.as_str());
+            input type="hidden" name="confirmed_address" value=(address.as_str());
+            input type="hidden" name="device_name" value=(form.device_name);
+            input type="hidden" name="revokes_others" value="true";
+            @if form.uses_codes { input type="hidden" name="uses_codes" value="true"; }
+            button name="confirms_revocation" value="true" { "My mail is secure: revoke them" } " "
+            a href="register" { "Back" }
+        }
+    }
 }
 
 async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageError> {
@@ -224,6 +251,7 @@ async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageEr
             p.status role="status" {
                 @match key_status {
                     Some(KeyStatus::Expired) => { (render_badge(Tone::Danger, "Keys expired")) " Until you renew them, you cannot read new requests to " }
+                    Some(KeyStatus::Revoked { .. }) => { (render_badge(Tone::Danger, "Revoked")) " Until you register again, this device reads nothing that is sent to " }
                     Some(KeyStatus::Expiring { .. }) => { (render_badge(Tone::Caution, "Renew soon")) " Sources can reach you at " }
                     Some(KeyStatus::Valid) | None => { (render_badge(Tone::Good, "Registered")) " Sources can reach you at " }
                 }
@@ -236,7 +264,9 @@ async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageEr
             @if let Some(address) = &address {
                 input type="hidden" name="address" value=(address.as_str());
                 p {
-                    @if let Some(end_ms) = keys_end_ms {
+                    @if let Some(status @ KeyStatus::Revoked { .. }) = key_status {
+                        (describe_key_status(status, "Renew the keys").unwrap_or_default())
+                    } @else if let Some(end_ms) = keys_end_ms {
                         "The keys of this device read requests up to " (format_time(end_ms)) "."
                     } @else { "The keys of this device have run out." }
                 }
@@ -251,6 +281,10 @@ async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageEr
                 input type="checkbox" name="uses_codes" value="true" checked[form.uses_codes];
                 span { "I cannot send mail from this address" small { "Each server then mails you a code, even if one email from you would do." } }
             }
+            label #revoke .choice {
+                input type="checkbox" name="revokes_others" value="true" checked[form.revokes_others];
+                span { "Revoke all other devices" small { "For a device that is lost, seized or unknown. The next page says what that does." } }
+            }
             button { @if address.is_some() { "Renew the keys" } @else { "Register" } }
             @if let Some(address) = &form.doubtful_address {
                 " " button.secondary name="confirmed_address" value=(address.as_str()) { "Register anyway" }
@@ -262,7 +296,7 @@ async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageEr
 fn render_running(status: &Status) -> Markup {
     let progress = &status.progress;
     html! {
-        (render_heading(&status.address))
+        (render_heading(&status.address, status.is_revoking))
         p.status role="status" {
             @if progress.server_count == 0 { "Contacting the servers." } @else {
                 progress value=(progress.token_count) max=(progress.quorum) {} span.sentence { (progress) "." }

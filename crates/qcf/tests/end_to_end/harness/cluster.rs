@@ -49,7 +49,7 @@ pub struct TestCluster {
 pub struct TestClient {
     pub profile: PathBuf,
     pub network_file: PathBuf,
-    maildir_root: PathBuf,
+    pub maildir_root: PathBuf,
     proxy_address: Option<String>,
 }
 

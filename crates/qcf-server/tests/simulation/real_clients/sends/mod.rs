@@ -8,6 +8,7 @@ mod outages;
 mod outcomes;
 mod queue;
 mod receipts;
+mod revocation;
 mod threads;
 
 use std::{future::pending, sync::Arc};

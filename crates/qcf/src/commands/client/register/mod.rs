@@ -10,7 +10,9 @@ use anyhow::anyhow;
 use clap::Args;
 use qcf_client::{
     Address, Client, Error, Network,
-    register::{DeviceName, Event, Proof, RegisterError, RegisterOptions, Registered},
+    register::{
+        DeviceName, Event, Proof, REVOCATION_WARNING, RegisterError, RegisterOptions, Registered,
+    },
 };
 use serde_json::json;
 
@@ -45,7 +47,10 @@ pub struct Arguments {
     /// Stop waiting for mail after this long; the same command continues from there
     #[arg(long, value_name = "SECONDS", default_value_t = RegisterOptions::default().proof_timeout.as_secs())]
     timeout_s: u64,
-    /// Do not ask if the address looks mistyped
+    /// Cut off every other device of the address, such as a seized phone. Secure your mail first
+    #[arg(long)]
+    revoke_others: bool,
+    /// Do not ask if the address looks mistyped, or before revoking
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
@@ -58,7 +63,11 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let address = parse_address(&arguments.address)?;
     let client = arguments.client.open_client()?;
     confirm_address(&client, &address, arguments.yes)?;
+    if arguments.revoke_others {
+        confirm_revocation(arguments.yes)?;
+    }
     let options = RegisterOptions {
+        revoke_others: arguments.revoke_others,
         proof_timeout: Duration::from_secs(arguments.timeout_s),
         resend: arguments.resend || arguments.proof.reads_whole_mailbox(),
         restart: arguments.restart,
@@ -118,6 +127,16 @@ fn confirm_address(
     Ok(())
 }
 
+fn confirm_revocation(is_confirmed: bool) -> Result<(), CommandError> {
+    print_warning(REVOCATION_WARNING);
+    match is_confirmed || ask_confirmation("Revoke the other devices?")? {
+        true => Ok(()),
+        false => Err(CommandError::bad_input(anyhow!(
+            "no device was revoked, and no server has seen the address. Pass --yes to revoke."
+        ))),
+    }
+}
+
 fn create_report(registered: &Registered, network: &Network) -> Report {
     let Registered { credential, valid_share_count, rejected_servers, .. } = registered;
     let (first_period, last_period) =
@@ -130,6 +149,11 @@ fn create_report(registered: &Registered, network: &Network) -> Report {
         credential.address.as_str(),
         format_time(keys_end_ms),
     );
+    let has_revoked = credential.certificate.scope.is_revoking;
+    if has_revoked {
+        text +=
+            "\nEvery other device is revoked, and can read no request that is sent from now on.";
+    }
     if !rejected_servers.is_empty() {
         text += &format!(
             "\nServers {rejected_servers:?} sent an invalid token or share, which was not used."
@@ -142,6 +166,7 @@ fn create_report(registered: &Registered, network: &Network) -> Report {
         "first_period": first_period,
         "last_period": last_period,
         "keys_end_ms": keys_end_ms,
+        "has_revoked_others": has_revoked,
     });
     Report::new(json, text)
 }
@@ -161,6 +186,15 @@ fn add_advice(error: Error) -> CommandError {
         }
         Error::Register(error @ RegisterError::OtherAttempt) => {
             (error, Exit::BadInput, "--restart does that.")
+        }
+        Error::Register(error @ RegisterError::UnconfirmedRevocation) => {
+            (error, Exit::BadInput, "Pass --revoke-others or --restart.")
+        }
+        Error::Register(error @ RegisterError::Superseded) => {
+            (error, Exit::Failed, "Run the command again to get new mails.")
+        }
+        Error::Register(error @ RegisterError::RevocationRefused(_)) => {
+            (error, Exit::Failed, "The guide for reporters says what you can do.")
         }
         Error::Register(error @ RegisterError::LegacyNetwork) => {
             (error, Exit::Failed, "No server has seen the address.")

@@ -1,0 +1,126 @@
+//! The profile's copy of the list of revocations, and which devices of its address are revoked.
+
+use std::collections::HashSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{
+    Digest, Network,
+    registration::{Generation, RevocationList},
+};
+
+use super::{Device, Entry, Identity, StorageResult, Transaction};
+use crate::Core;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredRevocations(RevocationList);
+
+/// What most transactions need of [`StoredRevocations`], which can have 160 kB.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct RevocationSummary {
+    count: u32,
+    /// The current one of the profile's address.
+    generation: Option<Generation>,
+}
+
+/// The generation under which a device has registered. One without a row has none.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct DeviceGeneration {
+    pub id: Digest,
+    pub generation: Generation,
+}
+
+impl Entry for StoredRevocations {
+    const TABLE: &'static str = "revocations";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for RevocationSummary {
+    const TABLE: &'static str = "revocation_summary";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for DeviceGeneration {
+    const TABLE: &'static str = "device_generation";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
+
+impl Transaction<'_> {
+    pub(crate) fn get_revocations(&self) -> StorageResult<RevocationList> {
+        let has_list = self.get::<RevocationSummary>(&())?.is_some();
+        let stored = if has_list { self.get::<StoredRevocations>(&())? } else { None };
+        Ok(stored.map(|stored| stored.0).unwrap_or_default())
+    }
+
+    /// Gives the later of the two lists to both the profile and `core`.
+    pub(crate) fn merge_revocations(&self, core: &Core) -> StorageResult<()> {
+        let (list, summary) =
+            (core.get_revocations(), self.get::<RevocationSummary>(&())?.unwrap_or_default());
+        if list.get_count() < summary.count {
+            core.adopt_revocations(self.get_revocations()?);
+        } else if list.get_count() > summary.count {
+            self.put(&StoredRevocations(list.clone()))?;
+            self.summarize_revocations(&core.get_network(), &list)?;
+        }
+        Ok(())
+    }
+
+    /// Must follow each change of the stored `list` or of the identity.
+    pub(super) fn summarize_revocations(
+        &self,
+        network: &Network,
+        list: &RevocationList,
+    ) -> StorageResult<()> {
+        if list.get_count() == 0 {
+            return Ok(());
+        }
+        let identity = self.get::<Identity>(&())?;
+        let generation = identity.and_then(|it| list.get_generation(network, &it.address));
+        self.put(&RevocationSummary { count: list.get_count(), generation })
+    }
+
+    /// Returns the current generation of the address, if it revokes a device that registered under
+    /// `generation` at `time_s`.
+    pub(super) fn find_revocation(
+        &self,
+        generation: Option<Generation>,
+        time_s: u32,
+    ) -> StorageResult<Option<Generation>> {
+        Ok(self.get_address_generation()?.filter(|it| it.revokes(generation, time_s)))
+    }
+
+    /// Returns the generation that has revoked this profile's latest registration.
+    pub(crate) fn find_own_revocation(&self) -> StorageResult<Option<Generation>> {
+        let Some(Identity { certificate, .. }) = self.get(&())? else { return Ok(None) };
+        self.find_revocation(certificate.get_key_generation(), certificate.time_s)
+    }
+
+    pub(super) fn list_revoked_device_ids(&self) -> StorageResult<HashSet<Digest>> {
+        let mut ids = HashSet::new();
+        let Some(current) = self.get_address_generation()? else { return Ok(ids) };
+        for Device { label, time_ms, .. } in self.list()? {
+            let generation = self.get::<DeviceGeneration>(&label.id)?.map(|it| it.generation);
+            ids.extend(current.revokes(generation, (time_ms / 1000) as u32).then_some(label.id));
+        }
+        Ok(ids)
+    }
+
+    pub(super) fn store_device_generation(
+        &self,
+        id: Digest,
+        generation: Option<Generation>,
+    ) -> StorageResult<()> {
+        generation.map_or(Ok(()), |generation| self.put(&DeviceGeneration { id, generation }))
+    }
+
+    fn get_address_generation(&self) -> StorageResult<Option<Generation>> {
+        Ok(self.get::<RevocationSummary>(&())?.and_then(|summary| summary.generation))
+    }
+}

@@ -1,0 +1,103 @@
+//! The generation of a registration's address, and the block that replaces it for a revoking claim.
+
+use qcf_protocol::{
+    Network,
+    registration::{
+        AddressDigests, Claim, ClaimScope, Generation, MAX_HISTORY_LENGTH, OwnershipCertificate,
+        Revocation, RevocationError, RevocationList,
+    },
+};
+
+use super::{RegisterError, session::Session};
+use crate::core::{FreshCheckpoint, solve_work};
+
+/// Makes `claim` one for the current generation of its address.
+pub(super) fn set_scope(
+    claim: &mut Claim,
+    network: &Network,
+    revocations: &RevocationList,
+    is_revoking: bool,
+) {
+    let generation = revocations.get_generation(network, &claim.address);
+    claim.scope = ClaimScope { generation, is_revoking };
+    claim.time_s = claim.time_s.max(generation.map_or(0, |it| it.time_s));
+}
+
+/// Returns whether `claim` revokes, and no block of `revocations` has taken it.
+pub(super) fn is_pending(claim: &Claim, network: &Network, revocations: &RevocationList) -> bool {
+    claim.scope.is_revoking
+        && revocations.get_generation(network, &claim.address) != claim.get_key_generation()
+}
+
+/// Returns the generations whose keys `claim` earns, once any revocation of it has applied.
+pub(super) fn list_history(
+    claim: &Claim,
+    network: &Network,
+    revocations: &RevocationList,
+) -> Vec<Generation> {
+    let mut history = revocations.list_history(network, &claim.address);
+    history.extend(claim.get_key_generation().filter(|_| is_pending(claim, network, revocations)));
+    history.split_off(history.len().saturating_sub(MAX_HISTORY_LENGTH))
+}
+
+/// Returns the difficulty of the work for the revocation of `claim`.
+pub(super) fn compute_price(
+    claim: &Claim,
+    network: &Network,
+    revocations: &RevocationList,
+) -> Result<u32, RegisterError> {
+    let digests = AddressDigests::new(network, &claim.address);
+    let price = revocations.compute_price(network, &digests, digests.find_listing_index(network));
+    price.map_err(RegisterError::RevocationRefused)
+}
+
+impl Session<'_> {
+    /// Returns once a block has the revocation of the claim, if that revokes. `certificate` is the sum of
+    /// its tokens.
+    pub async fn revoke_devices(
+        &self,
+        certificate: &OwnershipCertificate,
+    ) -> Result<(), RegisterError> {
+        let (network, claim) = (&*self.network, &self.claim);
+        let mut list = self.state.borrow().revocations.clone();
+        // A repeat follows a higher price, of a longer list or of an epoch that soon ends this session.
+        while is_pending(claim, network, &list) {
+            let digests = AddressDigests::new(network, &claim.address);
+            let mut revocation = Revocation {
+                digests,
+                listing_index: digests.find_listing_index(network),
+                certificate: certificate.clone(),
+                difficulty: compute_price(claim, network, &list)?,
+                work: qcf_crypto::work::Work(Default::default()),
+            };
+            let work =
+                solve_work(revocation.compute_work_challenge(network), revocation.difficulty);
+            revocation.work = work.await.expect("a price of 2^25 at most has a solution");
+            let header =
+                self.state.borrow().fresh.get_mailbox_heads().checkpoint.get_header().clone();
+            let error;
+            (list, error) = self.operation.submit_revocation(&revocation, &header).await?;
+            self.adopt_revocations(list.clone())?;
+            if is_pending(claim, network, &list)
+                && !matches!(error, RevocationError::InsufficientWork { .. })
+            {
+                return Err(RegisterError::RevocationRefused(error));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the claim still earns the keys of `self.history` under `fresh`.
+    pub async fn check_history(&self, fresh: &FreshCheckpoint) -> Result<bool, RegisterError> {
+        let header = fresh.get_mailbox_heads().checkpoint.get_header();
+        let list = self.operation.get_exact_revocations(header).await?;
+        self.adopt_revocations(list.clone())?;
+        Ok(list_history(&self.claim, &self.network, &list) == self.history)
+    }
+
+    fn adopt_revocations(&self, list: RevocationList) -> Result<(), RegisterError> {
+        let is_current = list.is_claim_current(&self.network, &self.claim);
+        self.state.send_modify(|state| state.revocations = list);
+        is_current.then_some(()).ok_or(RegisterError::Superseded)
+    }
+}
