@@ -8,7 +8,7 @@ use qcf_client::{
 };
 use qcf_crypto::{ed25519::SigningKey, multisig, work::Work};
 use qcf_protocol::{
-    Response, Signers,
+    PageRequest, Response, Signers,
     constants::DEFAULT_PERIOD_MS,
     mixing::{MixingResponse, Transaction},
     registration::{
@@ -418,11 +418,12 @@ fn a_note_that_was_queued_before_a_revocation_reaches_only_the_owner() {
         cluster.run_for(15_000).await;
         let message = fetch_last_message(cluster, &laptop).await;
         assert_eq!(message.note, "queued");
-        resolve_only_entry(cluster, &source).await;
-        let SendStatus::Saved(proof) = get_only_entry(&source).status else { panic!("no receipt") };
-        let key = phone.get_profile().export_identity_key(proof.log.period).unwrap().unwrap();
-        let key = key.prepare(&cluster.network.encode_identity(proof.log.period, &get_address()));
-        assert!(proof.record.decrypt(&key, proof.log).is_none());
+        let (log, start) = (message.log, message.position);
+        let page = PageRequest { log, length: start + 1, start, end: start + 1 };
+        let record = cluster.get_replica(0).unwrap().read_page(&page).unwrap().records[0];
+        let key = phone.get_profile().export_identity_key(log.period).unwrap().unwrap();
+        let key = key.prepare(&cluster.network.encode_identity(log.period, &get_address()));
+        assert!(record.decrypt(&key, log).is_none());
     });
 }
 
