@@ -1,4 +1,4 @@
-# store-2: no poll started while a commit held the profile (partly open)
+# store-2: no poll started while a commit held the profile
 
 **Found by** a model-run test of a lead from [source-2](bug-source-2.md).
 
@@ -65,5 +65,14 @@ That closes the first item of "Still open", and the collection's wait for anothe
 | An acceptance was stored before the next request | A turn keeps what it learns, and the call stores it at its end |
 | A watch stored its receipts before its next collection | It stores them beside its loop |
 
-`qcf outbox` beside a running send still waits for the lock, and so does every collection from a separate mix.
 The expected failure is now part of `due_and_overdue_receipts_are_collected_while_a_commit_holds_the_profile`.
+
+## The last wait
+
+`qcf outbox` repeated the upload of a send that was still running, and had to commit that first, or the send could have called the envelope refused. It now leaves that upload to the send, as a sync and a watch do.
+The separate mixes are gone, so nothing of this bug remains.
+
+The price is that `qcf outbox` does not finish the upload of a suspended send. That send takes a later slot if nothing has left, and is otherwise refused with a proof, and keeps its note.
+Trying the lock once was rejected: a missing upload would then show that a commit was running.
+
+`outbox_leaves_the_upload_to_a_running_send_and_so_waits_for_no_commit` covers it.

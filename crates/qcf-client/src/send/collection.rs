@@ -202,7 +202,7 @@ impl Client {
             return Ok(Round::default());
         }
         let turns = self.profile.run_blocking(move |profile| {
-            profile.read(|it| entries.iter().map(|send| it.load_turn(send, caller)).collect())
+            profile.read(|it| entries.iter().map(|send| it.load_turn(send)).collect())
         });
         let turns: Vec<Turn> = turns.await?;
         let start = Instant::now();

@@ -13,11 +13,8 @@ use tokio::{
 };
 
 use super::{
-    PendingReceipt, SendStatus,
-    collection::{Caller, OUTAGE_RETRY_INTERVAL},
-    commit_padding::pad_commit,
-    outbox::PendingSend,
-    status::SendEvent,
+    PendingReceipt, SendStatus, collection::OUTAGE_RETRY_INTERVAL, commit_padding::pad_commit,
+    outbox::PendingSend, status::SendEvent,
 };
 use crate::{
     Client, Error,
@@ -33,7 +30,6 @@ const MAX_DUE_WAIT: Duration = Duration::from_secs(2);
 /// It keeps what [`Client::run_turn`] has learned, also if that future is dropped.
 pub(super) struct Turn {
     pub send: PendingSend,
-    caller: Caller,
     stored_progress: ManifestProgress,
     progress: Mutex<ManifestProgress>,
     events: Mutex<Vec<SendEvent>>,
@@ -136,14 +132,11 @@ impl Client {
         let (PendingSend { id, entry_id, .. }, commit_start) = (turn.send.clone(), Instant::now());
         let is_attended =
             self.profile.run_blocking(move |it| it.read(|it| it.has_running_attempt(&entry_id)));
-        if !is_attended.await? {
-            self.profile.run_blocking(move |it| it.defer_upload_repeat(id)).await?;
-        } else if turn.caller != Caller::Outbox {
+        // Only a commit could keep that call from reporting the envelope as never sent.
+        if is_attended.await? {
             return Ok(Err(None));
-        } else {
-            // Only a commit keeps the original call from reporting the envelope as never sent.
-            self.record_event(id, SendEvent::UploadRepeated).await?;
         }
+        self.profile.run_blocking(move |it| it.defer_upload_repeat(id)).await?;
         // The original call may have reported the envelope as refused since it was listed.
         if !self.profile.run_blocking(move |it| it.read(|it| it.is_pending(&id))).await? {
             return Ok(Err(None));
@@ -169,9 +162,9 @@ impl Client {
 }
 
 impl Transaction<'_> {
-    pub(super) fn load_turn(&self, send: &PendingSend, caller: Caller) -> StorageResult<Turn> {
+    pub(super) fn load_turn(&self, send: &PendingSend) -> StorageResult<Turn> {
         let stored_progress = self.get_manifest_progress(&send.id)?;
         let (progress, events) = (stored_progress.clone().into(), Mutex::default());
-        Ok(Turn { send: send.clone(), caller, stored_progress, progress, events })
+        Ok(Turn { send: send.clone(), stored_progress, progress, events })
     }
 }

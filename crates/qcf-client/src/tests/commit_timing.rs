@@ -264,6 +264,20 @@ async fn interrupted_upload_is_repeated_while_a_commit_holds_the_profile() {
 
 /// journal/bug-store-2.md
 #[tokio::test(start_paused = true)]
+async fn outbox_leaves_the_upload_to_a_running_send_and_so_waits_for_no_commit() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let source = User::new(&simulation);
+    simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+    let mut send = std::pin::pin!(send_without_waiting(&source));
+    timeout(Duration::from_secs(5), &mut send).await.unwrap_err();
+    simulation.take_calls();
+    source.reopen().resolve_outbox().await.unwrap();
+    assert!(!simulation.take_calls().iter().any(Call::is_upload));
+    assert!(!source.get_profile().list_outbox().unwrap()[0].is_resubmitted);
+}
+
+/// journal/bug-store-2.md
+#[tokio::test(start_paused = true)]
 async fn watch_starts_a_collection_while_the_last_receipt_waits_for_its_commit() {
     let simulation = Simulation::new(4);
     let source = prepare_pending_receipt(&simulation).await;

@@ -149,9 +149,11 @@ async fn send_is_refused_only_with_a_proof_once_a_concurrent_command_may_have_up
     let user = User::new(&simulation);
     let resolve_concurrently = async {
         sleep(Duration::from_secs(2)).await;
-        resolve_status(&user).await
+        // The first step of a process that cannot see the running send, as on a system without OFD locks.
+        let id = user.get_profile().list_outbox().unwrap()[0].get_id();
+        user.reopen().get_profile().defer_upload_repeat(id).unwrap();
     };
-    let (report, _) = tokio::join!(
+    let (report, ()) = tokio::join!(
         send_into(&simulation, &user, MixingBehavior::OfflineUpload),
         resolve_concurrently
     );
