@@ -14,6 +14,7 @@ A fetch asks for its stale result in the last quarter. The delay between dials a
 |---|---|
 | Always count the wait behind a proxy | A stalled circuit looks like a paused relay, and the step needs its time for further ones. With two more stalls and a round trip of 0.3 s, sends were accepted 9 and 10 s after their first connection |
 | Count the wait without a limit | The step would have no time for a stale result |
+| Shorten the search for a relay that reaches a quorum by the earlier wait | Three paused relays and one that hides servers would then keep a client from an honest fifth |
 | Dial without any backoff | A link with a round trip of 6 s would carry a handshake with every relay |
 
 **Wrong guess.** That each option must make a working network fail. None had used what the greeting says.
@@ -22,3 +23,4 @@ A fetch asks for its stale result in the last quarter. The delay between dials a
 If the relays reach a quorum of servers that cannot agree, the greeting shows no outage, and the wait counts as it did after the first fix.
 
 **Tests.** In `qcf-relay`'s `combined_faults`, both seen failing without the fix: `four_paused_relays_do_not_extend_the_timeout_of_a_fetch` and `paused_relay_behind_a_proxy_does_not_extend_the_timeout_of_a_fetch`.
+`three_paused_relays_behind_a_proxy_do_not_extend_the_timeout_of_a_fetch` is expected to fail.

@@ -138,15 +138,28 @@ async fn four_paused_relays_do_not_extend_the_timeout_of_a_fetch() {
 /// journal/bug-dial-1.md. The second dial starts after 2 s.
 #[tokio::test]
 async fn paused_relay_behind_a_proxy_does_not_extend_the_timeout_of_a_fetch() {
-    let (mut cluster, mut proxy) = (Cluster::prepare(2), Node::reserve_port());
+    fetch_behind_paused_relays(1, Duration::from_millis(13_900)).await;
+}
+
+/// An expected failure: see journal/bug-dial-1.md. The fetch ends after 13.7 s.
+#[tokio::test]
+#[should_panic(expected = "the dials of the paused relays extend the timeout")]
+async fn three_paused_relays_behind_a_proxy_do_not_extend_the_timeout_of_a_fetch() {
+    fetch_behind_paused_relays(3, Duration::from_millis(12_900)).await;
+}
+
+async fn fetch_behind_paused_relays(paused_count: usize, limit: Duration) {
+    let (mut cluster, mut proxy) = (Cluster::prepare(paused_count + 1), Node::reserve_port());
     cluster.start_relay(0);
-    // The proxy chooses the targets, so both entries need the key of the running relay.
-    cluster.relay_entries[1].key = cluster.relay_entries[0].key;
+    // The proxy chooses the targets, so all entries need the key of the running relay.
+    let key = cluster.relay_entries[0].key;
+    cluster.relay_entries.iter_mut().for_each(|entry| entry.key = key);
     let paused_relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let targets = vec![paused_relay.local_addr().unwrap(), cluster.relays[0].get_address()];
+    let mut targets = vec![paused_relay.local_addr().unwrap(); paused_count];
+    targets.push(cluster.relays[0].get_address());
     let (sender, _reports) = mpsc::unbounded_channel();
     proxy.start(|listener| serve_socks5(listener, targets, sender));
     let transport =
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
-    expect_fetch_error_within(Duration::from_millis(13_900), &cluster, transport).await;
+    expect_fetch_error_within(limit, &cluster, transport).await;
 }
