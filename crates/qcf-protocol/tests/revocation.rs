@@ -34,7 +34,7 @@ fn create_claim(address: &str, seed: u8, generation: Option<Generation>) -> Clai
         address: Address::parse(address).unwrap(),
         device_key: SigningKey::from_bytes(&[seed; 32]).get_public_key(),
         time_s: to_seconds(START_MS),
-        scope: ClaimScope { generation, is_revoking: true },
+        scope: ClaimScope { extended_period: None, generation, is_revoking: true },
     }
 }
 

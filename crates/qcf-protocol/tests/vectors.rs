@@ -103,6 +103,7 @@ fn revocations_match() {
         let address = Address::parse(text).unwrap();
         let claim = Claim {
             scope: ClaimScope {
+                extended_period: None,
                 generation: list.get_generation(&network, &address),
                 is_revoking: true,
             },

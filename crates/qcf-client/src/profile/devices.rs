@@ -41,6 +41,22 @@ pub struct Device {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OwnNotice(Digest);
 
+/// The first period for which a device has a key, where that is earlier than usual.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FirstPeriod {
+    id: Digest,
+    period: u32,
+}
+
+impl Entry for FirstPeriod {
+    const TABLE: &'static str = "device_first_period";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
+
 impl Entry for OwnNotice {
     const TABLE: &'static str = "own_notice";
     type Key = Digest;
@@ -106,12 +122,12 @@ impl Device {
         })
     }
 
-    fn get_first_period(&self) -> u32 {
+    fn get_usual_first_period(&self) -> u32 {
         self.last_period.saturating_sub(FUTURE_PERIOD_COUNT + 1)
     }
 
     /// Returns what stands for the device's notice once the user has deleted it.
-    fn into_notice(self) -> Message {
+    fn into_notice(self, first_period: u32) -> Message {
         let period = self.last_period.saturating_sub(FUTURE_PERIOD_COUNT);
         Message {
             id: self.label.id,
@@ -121,7 +137,7 @@ impl Device {
             kind: MessageKind::Notice {
                 is_own_device: self.is_own,
                 time_s: (self.time_ms / 1000) as u32,
-                first_period: self.get_first_period(),
+                first_period,
                 last_period: self.last_period,
             },
             time_ms: Some(self.time_ms),
@@ -168,11 +184,14 @@ impl Profile {
     pub fn list_devices(&self) -> Result<Vec<Device>, ProfileError> {
         self.read(|transaction| {
             let schedule = transaction.get_agreed_time()?.map(|time| time.schedule);
-            let add_start = |device: Device| Device {
-                keys_start_ms: schedule.map(|it| it.get_period_start_ms(device.get_first_period())),
-                ..device
+            let add_start = |device: Device| {
+                let period = transaction.get_first_key_period(&device)?;
+                Ok(Device {
+                    keys_start_ms: schedule.map(|it| it.get_period_start_ms(period)),
+                    ..device
+                })
             };
-            Ok(transaction.list_devices()?.into_iter().map(add_start).collect())
+            transaction.list_devices()?.into_iter().map(add_start).collect()
         })
     }
 
@@ -217,6 +236,7 @@ impl Transaction<'_> {
             {
                 self.delete::<Device>(&label.id)?;
                 self.delete::<OwnNotice>(&label.id)?;
+                self.delete::<FirstPeriod>(&label.id)?;
                 self.delete::<DeviceGeneration>(&label.id)?;
             }
         }
@@ -240,6 +260,25 @@ impl Transaction<'_> {
         self.put(&self.get(&device.label.id)?.unwrap_or(device))
     }
 
+    /// Call it for a notice that has been seen too: a device can repeat its claim for an earlier period.
+    pub(super) fn record_first_key_period(
+        &self,
+        network: &Network,
+        claim: &Claim,
+    ) -> StorageResult<()> {
+        let (device, period) =
+            (Device::from_own_claim(network, claim, ""), claim.get_first_key_period(network));
+        if period < self.get_first_key_period(&device)? {
+            self.put(&FirstPeriod { id: device.label.id, period })?;
+        }
+        Ok(())
+    }
+
+    fn get_first_key_period(&self, device: &Device) -> StorageResult<u32> {
+        let row = self.get::<FirstPeriod>(&device.label.id)?;
+        Ok(row.map_or(device.get_usual_first_period(), |row| row.period))
+    }
+
     pub(super) fn list_notices(&self) -> StorageResult<Vec<Message>> {
         let summaries = self.select_summaries(|summary| summary.kind == SummaryKind::Notice)?;
         self.scan_entries(&summaries, |_, entry| Some(entry.message))
@@ -250,15 +289,19 @@ impl Transaction<'_> {
         let find_notice = |device: Device| {
             let is_subject =
                 |it: &&Message| it.device.as_ref().is_some_and(|it| it.id == device.label.id);
-            notices.iter().find(is_subject).cloned().unwrap_or_else(|| device.into_notice())
+            let first_period = self.get_first_key_period(&device)?;
+            Ok(notices
+                .iter()
+                .find(is_subject)
+                .cloned()
+                .unwrap_or_else(|| device.into_notice(first_period)))
         };
-        Ok(self
-            .list_devices()?
+        self.list_devices()?
             .into_iter()
             .rev()
             .filter(|it| !it.is_own && !it.is_revoked)
             .map(find_notice)
-            .collect())
+            .collect()
     }
 
     fn list_devices(&self) -> StorageResult<Vec<Device>> {

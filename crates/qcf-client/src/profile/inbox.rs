@@ -262,12 +262,16 @@ impl Transaction<'_> {
             }
             Content::Notice(ownership) => {
                 let claim = ownership.get_claim();
-                let (first_period, last_period) = ownership.get_periods().into_inner();
+                let (first_period, last_period) =
+                    (claim.get_first_key_period(network), *ownership.get_periods().end());
                 let is_own_device = self.is_own_device(&claim.device_key)?;
                 let label = DeviceLabel::new(network, claim, ownership.get_device_name().as_str());
+                if self.is_earlier_owner(&ownership, network)? {
+                    return Ok(None);
+                }
+                self.record_first_key_period(network, claim)?;
                 if self.has_seen_notice(&label.id, is_own_device)?
                     || (is_own_device && is_archive(log.period))
-                    || self.is_earlier_owner(&ownership, network)?
                 {
                     return Ok(None);
                 }

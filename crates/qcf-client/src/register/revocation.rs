@@ -19,7 +19,7 @@ pub(super) fn set_scope(
     is_revoking: bool,
 ) {
     let generation = revocations.get_generation(network, &claim.address);
-    claim.scope = ClaimScope { generation, is_revoking };
+    claim.scope = ClaimScope { generation, is_revoking, ..claim.scope };
     claim.time_s = claim.time_s.max(generation.map_or(0, |it| it.time_s));
 }
 

@@ -104,6 +104,7 @@ async fn run_attempt(
     let (network, revocations) =
         (fresh.get_network(), operation.get_exact_revocations(header).await?);
     set_scope(&mut attempt.claim, network, &revocations, options.revoke_others);
+    attempt.claim.scope.extended_period = header.get_extended_tables().first().copied();
     let attempt = prepare_attempt(profile, attempt, (&fresh, &revocations), options).await?;
     if is_pending(&attempt.claim, network, &revocations) {
         if !options.revoke_others {

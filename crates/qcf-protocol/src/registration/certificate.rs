@@ -19,6 +19,7 @@ const MALFORMED: VerifyError = VerifyError::Malformed(Encoding::OwnershipCertifi
 /// Bits beside the length of the bitmap in the compact form.
 const HAS_GENERATION: u8 = 0x80;
 const IS_REVOKING: u8 = 0x40;
+const HAS_EXTENDED_PERIOD: u8 = 0x20;
 
 /// A quorum's statement that a device key belongs to an address, which the context supplies.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,9 +88,10 @@ impl OwnershipCertificate {
     /// for a note.
     pub(super) fn encode_compact(&self) -> Vec<u8> {
         let bitmap_size = (u128::BITS - self.signers.0.leading_zeros()).div_ceil(8) as u8;
-        let ClaimScope { generation, is_revoking } = self.scope;
-        let flags =
-            u8::from(generation.is_some()) * HAS_GENERATION + u8::from(is_revoking) * IS_REVOKING;
+        let ClaimScope { generation, is_revoking, extended_period } = self.scope;
+        let flags = u8::from(generation.is_some()) * HAS_GENERATION
+            + u8::from(is_revoking) * IS_REVOKING
+            + u8::from(extended_period.is_some()) * HAS_EXTENDED_PERIOD;
         let mut bytes = encode(&(
             self.roster_version,
             self.device_key,
@@ -99,6 +101,7 @@ impl OwnershipCertificate {
         ));
         bytes.extend(&self.signers.0.to_le_bytes()[..bitmap_size.into()]);
         bytes.extend(generation.iter().flat_map(encode));
+        bytes.extend(extended_period.iter().flat_map(encode));
         bytes
     }
 
@@ -106,19 +109,25 @@ impl OwnershipCertificate {
     pub(super) fn decode_compact(bytes: &mut &[u8]) -> Result<Self, VerifyError> {
         let (roster_version, device_key, time_s, signature, flags): (_, _, _, _, u8) =
             BorshDeserialize::deserialize(bytes).map_err(|_| MALFORMED)?;
-        let bitmap_size = flags & !(HAS_GENERATION | IS_REVOKING);
+        let bitmap_size = flags & !(HAS_GENERATION | IS_REVOKING | HAS_EXTENDED_PERIOD);
         let stored_bitmap = bytes.split_off(..bitmap_size.into()).ok_or(MALFORMED)?;
         let mut bitmap = [0; size_of::<u128>()];
         bitmap.get_mut(..stored_bitmap.len()).ok_or(MALFORMED)?.copy_from_slice(stored_bitmap);
         let generation = (flags & HAS_GENERATION != 0).then(|| read_value(bytes)).transpose();
         let generation = generation.map_err(|_| MALFORMED)?;
+        let period = (flags & HAS_EXTENDED_PERIOD != 0).then(|| read_value(bytes)).transpose();
+        let extended_period = period.map_err(|_| MALFORMED)?;
         Ok(Self {
             roster_version,
             device_key,
             time_s,
             signature,
             signers: Signers(u128::from_le_bytes(bitmap)),
-            scope: ClaimScope { generation, is_revoking: flags & IS_REVOKING != 0 },
+            scope: ClaimScope {
+                generation,
+                is_revoking: flags & IS_REVOKING != 0,
+                extended_period,
+            },
         })
     }
 }

@@ -65,6 +65,11 @@ impl Claim {
         *retained.start()..=retained.end().saturating_add(FUTURE_PERIOD_COUNT)
     }
 
+    /// Returns the period before which this claim earns no key. Its notice shows that to the owner.
+    pub fn get_first_key_period(&self, network: &Network) -> u32 {
+        (*self.get_periods(network).start()).min(self.scope.extended_period.unwrap_or(u32::MAX))
+    }
+
     /// Returns the archives with the notices of every device that shares a period with this claim and
     /// registers before its keys end.
     pub fn list_archives(&self, network: &Network) -> impl Iterator<Item = u32> + use<> {

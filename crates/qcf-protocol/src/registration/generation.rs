@@ -27,6 +27,10 @@ const OVERLAP_S: u32 = CLAIM_LIFETIME_S
 /// roster version, so one without a scope keeps the encoding that earlier releases gave it.
 const SCOPE_MARKER: [u8; 4] = [u8::MAX; 4];
 
+/// Bits of the byte after a scope's generation. With the second, the period follows.
+const IS_REVOKING: u8 = 1;
+const HAS_EXTENDED_PERIOD: u8 = 2;
+
 /// Names the keys that one revoking claim has introduced. An address without a revocation has `None`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -40,12 +44,14 @@ pub struct Generation {
 }
 
 /// The generation for which a claim proves its address. Its codes, email and tokens count for no other.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClaimScope {
     /// That of the address when the claim was made.
     pub generation: Option<Generation>,
     /// Whether the claim replaces that generation with a new one.
     pub is_revoking: bool,
+    /// The oldest period whose key the claim asks for, if the servers retain that beyond the schedule.
+    pub extended_period: Option<u32>,
 }
 
 impl Generation {
@@ -109,6 +115,27 @@ impl ClaimScope {
             SCOPE_MARKER => read_value(reader),
             start => Ok((Self::default(), read_value(&mut start.chain(reader))?)),
         }
+    }
+}
+
+impl BorshSerialize for ClaimScope {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.is_revoking) * IS_REVOKING
+            + u8::from(self.extended_period.is_some()) * HAS_EXTENDED_PERIOD;
+        (self.generation, flags).serialize(writer)?;
+        self.extended_period.iter().try_for_each(|period| period.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for ClaimScope {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (generation, flags): (_, u8) = read_value(reader)?;
+        if flags & !(IS_REVOKING | HAS_EXTENDED_PERIOD) != 0 {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let extended_period =
+            (flags & HAS_EXTENDED_PERIOD != 0).then(|| read_value(reader)).transpose()?;
+        Ok(Self { generation, is_revoking: flags & IS_REVOKING != 0, extended_period })
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Address, Checkpoint, LogId, Network, Plaintext, ReceiptProof, Record, RecordKind, Submission,
     VerifiedCheckpoint, VerifyError, WorkTerms,
-    archive::{get_archive, is_archive},
+    archive::{get_archive, is_archive, is_deleted},
     codec::encode,
     error::Encoding,
 };
@@ -117,7 +117,7 @@ impl Notice {
         let body =
             [self.certificate.encode_compact(), encode(&(&self.device_name, self.name_signature))];
         let plaintext = Plaintext::new(RecordKind::Notice, &body.concat())
-            .expect("a notice has 229 bytes at most");
+            .expect("a notice has 233 bytes at most");
         let ephemeral = match is_archive(period) {
             true => Ephemeral::from_seed(&derive_key("qcf-v1-archive-seed", &self.seed, &[])),
             false => Ephemeral::from_seed(&self.seed),
@@ -144,11 +144,13 @@ impl Notice {
 
 impl PostedNotice {
     /// Returns the periods and archives whose keys `claim` earns with this notice: its own, and then the
-    /// others that the receipt's checkpoint retains beyond the schedule.
+    /// others that the receipt's checkpoint retains beyond the schedule, as far as `claim` asks for them.
     pub fn list_key_tables(&self, claim: &Claim, network: &Network) -> Vec<u32> {
         let claim_tables = claim.list_tables(network);
         let extended_tables = self.receipt.checkpoint.header.get_extended_tables().iter();
-        let other_tables = extended_tables.filter(|table| !claim_tables.contains(table));
+        let first_period = claim.get_first_key_period(network);
+        let other_tables = extended_tables
+            .filter(|table| !claim_tables.contains(table) && !is_deleted(**table, first_period));
         claim_tables.iter().chain(other_tables).copied().collect()
     }
 

@@ -47,7 +47,7 @@ fn a_revocation_is_in_the_summary_and_ends_with_the_last_period_of_the_old_keys(
         address: qcf_protocol::Address::parse("ada@news.example").unwrap(),
         device_key: qcf_crypto::ed25519::PublicKey([1; 32]),
         time_s: to_seconds(time_ms),
-        scope: ClaimScope { generation: None, is_revoking: true },
+        scope: ClaimScope { extended_period: None, generation: None, is_revoking: true },
     };
     // The executor leaves the proofs to the voter.
     let revocation = Revocation {

@@ -2,7 +2,7 @@
 
 use qcf_client::{FetchReport, Freshness, KeyStatus};
 use qcf_consensus::Channel;
-use qcf_protocol::{Header, constants::DEFAULT_PERIOD_MS, testing::START_MS};
+use qcf_protocol::{Header, constants::DEFAULT_PERIOD_MS, registration::Step, testing::START_MS};
 use qcf_server::replica::messages::{Query, RecoveryMessage, decode_message};
 use qcf_testing::{disk::DiskImage, network::Message};
 
@@ -170,7 +170,9 @@ fn an_outage_of_three_months_loses_no_request() {
 #[test]
 fn a_registration_after_the_outage_gets_the_key_of_the_extended_period() {
     create_setup().run(async |cluster| {
-        let (renewing_user, new_user) = (create_recipient(cluster).await, cluster.create_user());
+        let (renewing_user, log) =
+            (create_recipient(cluster).await, Arc::new(RequestLog::default()));
+        let new_user = cluster.create_intercepted_user(log.clone());
         // The keys end with period 5, and the request belongs to period 6.
         advance_time(cluster, 6 * DEFAULT_PERIOD_MS - HOUR_MS).await;
         fetch_completely(cluster, &renewing_user).await;
@@ -179,10 +181,36 @@ fn a_registration_after_the_outage_gets_the_key_of_the_extended_period() {
         finish_batches(cluster).await;
         let report = cluster.fetch_inbox(&renewing_user).await;
         assert_eq!(report.completeness.key_status, Some(KeyStatus::Expired));
-        for user in [renewing_user, new_user] {
-            cluster.register_user(&user, &get_address()).await;
-            assert_eq!(fetch_completely(cluster, &user).await, ["tip"]);
+        for user in [&renewing_user, &new_user] {
+            cluster.register_user(user, &get_address()).await;
+            assert_eq!(fetch_completely(cluster, user).await, ["tip"]);
         }
+
+        // journal/bug-batch-3.md. She reads the other device's notice after the extension has ended.
+        let first_period = get_header(cluster).get_first_period(cluster.network.get_schedule());
+        advance_time(cluster, get_header(cluster).time_ms - START_MS + 40 * DAY_MS).await;
+        for _ in 0..2 {
+            cluster.fetch_inbox(&renewing_user).await;
+        }
+        let devices = renewing_user.get_profile().list_devices().unwrap();
+        let unknown = devices.iter().find(|device| !device.is_own).unwrap();
+        let expected_ms = START_MS + u64::from(first_period) * DEFAULT_PERIOD_MS;
+        assert!(first_period <= 6);
+        assert_eq!(unknown.keys_start_ms, Some(expected_ms));
+
+        // A claim that hides the extended period gets no key for it.
+        let (mut claim, notice) = (log.0.lock().iter())
+            .find_map(|request| {
+                let Request::Registration(request) = request else { return None };
+                let Step::CollectShares(shares) = &request.step else { return None };
+                Some((request.claim.clone(), shares.notice.clone()))
+            })
+            .unwrap();
+        claim.scope.extended_period = None;
+        assert_eq!(
+            notice.list_key_tables(&claim, &cluster.network),
+            claim.list_tables(&cluster.network)
+        );
     });
 }
 

@@ -151,7 +151,7 @@ fn create_revocation(cluster: &Cluster, address: &Address, signer_count: usize) 
         address: address.clone(),
         device_key: SigningKey::from_bytes(&[1; 32]).get_public_key(),
         time_s: to_seconds(cluster.get_time_ms()),
-        scope: ClaimScope { generation: None, is_revoking: true },
+        scope: ClaimScope { extended_period: None, generation: None, is_revoking: true },
     };
     let message = claim.encode_token_message(&cluster.network);
     let signers = &cluster.keys.servers[..signer_count];
@@ -262,7 +262,7 @@ fn no_code_token_or_notice_from_before_a_revocation_earns_keys_or_revokes() {
         cluster.run_for(2000).await;
         assert_eq!(get_revocations(cluster).get_count(), 1);
 
-        let scope = ClaimScope {
+        let scope = ClaimScope { extended_period: None,
             generation: get_revocations(cluster).get_generation(&cluster.network, &get_address()),
             is_revoking: false,
         };
