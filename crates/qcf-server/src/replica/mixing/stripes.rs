@@ -49,14 +49,15 @@ impl<E: Runtime> Step<E> {
     ) -> anyhow::Result<Vec<OfferedBlob>> {
         let Some(ranges) = self.list_stripe_ranges() else { return Ok(Vec::new()) };
         let (blobs, list_name) = (self.environment.replica.blobs.clone(), name_list(statement));
-        let holders = self.list_responders(0).split_off(1);
+        let (holders, statement) = (self.list_responders(0).split_off(1), *statement);
         let offer = move || {
             let bytes = Bytes::from([output.as_bytes(), proof.as_bytes()].concat());
             let (mut list, mut offered) = (Vec::new(), Vec::new());
             for (holder, range) in holders.into_iter().zip(ranges) {
+                let name = name_stripe(&statement, &range);
                 let digest = hash_stripe(&bytes[range.clone()]);
                 list.extend(encode(&Stripe { holder, digest }));
-                offered.push(blobs.offer_blob(digest, bytes.slice(range)));
+                offered.push(blobs.offer_blob(name, bytes.slice(range)));
             }
             offered.push(blobs.offer_blob(list_name, list.into()));
             Ok(offered)
@@ -95,17 +96,18 @@ impl<E: Runtime> Step<E> {
             // Each attester starts after its own stripe, so that all holders are equally busy.
             missing.rotate_left(index);
             let (Stripe { digest, .. }, range) = missing.remove(0);
-            let stripe = download_from_author(digest, range.len()).await;
+            let name = name_stripe(statement, &range);
+            let stripe = download_from_author(name, range.len()).await;
             let stripe = self.check_stripe(digest, stripe?).await?;
             bytes[range].copy_from_slice(&stripe);
-            own_stripe = Some(environment.replica.blobs.offer_blob(digest, stripe.into()));
+            own_stripe = Some(environment.replica.blobs.offer_blob(name, stripe.into()));
         }
         let own_duration_ms = environment.get_now_ms().saturating_sub(start_ms);
 
         let download_stripe = async |(stripe, range): (Stripe, Range<usize>)| {
-            let size = range.len();
-            let bytes = match self.download_from_holder(stripe, size, own_duration_ms).await {
-                None => download_from_author(stripe.digest, size).await,
+            let (name, size) = (name_stripe(statement, &range), range.len());
+            let bytes = match self.download_from_holder(stripe, name, size, own_duration_ms).await {
+                None => download_from_author(name, size).await,
                 bytes => bytes,
             };
             Some((range, bytes?))
@@ -126,6 +128,7 @@ impl<E: Runtime> Step<E> {
     async fn download_from_holder(
         &self,
         Stripe { holder, digest }: Stripe,
+        name: Digest,
         size: usize,
         own_duration_ms: u64,
     ) -> Option<Vec<u8>> {
@@ -135,7 +138,7 @@ impl<E: Runtime> Step<E> {
         let (environment, peer) = (&self.environment, self.get_peer_key(holder));
         let download = async {
             loop {
-                match environment.download_blob(peer, digest, 0..size as u64, 0).await {
+                match environment.download_blob(peer, name, 0..size as u64, 0).await {
                     Some(bytes) => return bytes,
                     None => environment.sleep(POLL_INTERVAL).await,
                 }
@@ -173,6 +176,12 @@ impl Stripe {
 /// Returns the name under which the author offers the list. Only the author is asked for it.
 fn name_list(statement: &HopStatement) -> Digest {
     hash_labeled("qcf-v3-hop-stripes", statement)
+}
+
+/// Returns the name under which the stripe with this `range` is offered. With a name from the list, a faulty
+/// author could make every attester download any blob of an honest server. See `journal/bug-stripe-1.md`.
+fn name_stripe(statement: &HopStatement, range: &Range<usize>) -> Digest {
+    hash_labeled("qcf-v3-hop-stripe-name", &(statement, range.start as u64))
 }
 
 fn hash_stripe(bytes: &[u8]) -> Digest {

@@ -1,7 +1,7 @@
 //! What connected servers cost that stall or trickle.
 
 use qcf_mixnet::{RowList, ShuffleProof};
-use qcf_server::replica::messages::{QueryResponse, RecoveryMessage};
+use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, encode_message};
 use qcf_testing::{
     byzantine::mixing::{
         BatchStep, FaultyResponder, ResponseFault, StalledMixer, decode_recovery_message,
@@ -13,6 +13,8 @@ use super::{byzantine::LIARS, evidence::start_batches};
 
 /// The least timeout of a turn in a small batch.
 const MIN_TIMEOUT_MS: u64 = 1500;
+/// 2,250 rows of cover make a hop of just over 1 MiB.
+const STRIPED_COVER_PER_HOUR: u32 = 1_620_000;
 
 #[test]
 fn stalling_servers_delay_the_first_batches_and_few_later_ones() {
@@ -69,8 +71,7 @@ fn a_server_downloads_an_output_past_slow_and_lying_attesters() {
 /// An author that supplied each of its three attesters would upload 300% of the hop.
 #[test]
 fn attesters_exchange_the_stripes_of_a_large_hop_and_its_author_replaces_faulty_holders() {
-    // 2,250 rows of cover make a hop of just over 1 MiB.
-    Setup { cover_per_mailbox_per_hour: 1_620_000, ..Setup::for_mixing(10) }.run(async |cluster| {
+    create_striped_setup().run(async |cluster| {
         start_batches(cluster, 1).await;
         let (sender, receiver) = std::sync::mpsc::channel();
         cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
@@ -102,6 +103,48 @@ fn attesters_exchange_the_stripes_of_a_large_hop_and_its_author_replaces_faulty_
     });
 }
 
+/// See `journal/bug-stripe-1.md`.
+#[test]
+fn a_forged_list_of_stripes_makes_no_attester_download_another_blob_from_an_honest_server() {
+    create_striped_setup().run(async |cluster| {
+        start_batches(cluster, 1).await;
+        let get_batch = |it: &Cluster| it.get_mixing_state().batches.pop_first().unwrap().1;
+        let is_committed = |it: &Cluster| !get_batch(it).authors.is_empty();
+        cluster.wait_until("the first hop is committed", 6000, is_committed).await;
+        let batch = get_batch(cluster);
+        let (holder, input_digest) = (batch.authors[0], batch.output.unwrap().digest);
+        // Each of the three stripes names the hop's input, which the first author holds.
+        let list = qcf_protocol::codec::encode(&[(holder, input_digest); 3]);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |mut message| {
+            if let Some(RecoveryMessage::Response(id, Some(QueryResponse::Blob(Some(part))))) =
+                decode_recovery_message(&message)
+            {
+                if part.len() == list.len() {
+                    let response = Some(QueryResponse::Blob(Some(list.clone())));
+                    message.bytes = encode_message(&RecoveryMessage::Response(id, response));
+                    _ = sender.send(None);
+                } else if message.sender == usize::from(holder) {
+                    _ = sender.send(Some((message.recipient, part.len())));
+                }
+            }
+            Some(message)
+        }));
+        cluster.run_for(2500).await;
+        let (mut forged_count, mut sizes) = (0, [0; 10]);
+        for event in receiver.try_iter() {
+            match event {
+                None => forged_count += 1,
+                Some((recipient, size)) => sizes[recipient] += size,
+            }
+        }
+        assert!(forged_count >= 3, "{forged_count} lists were forged");
+        // A server may download the input itself, and a slice of it twice.
+        let max_size = 2 * RowList::get_size(batch.count_rows());
+        assert!(sizes.iter().all(|&size| size <= max_size), "{sizes:?} exceed {max_size} bytes");
+    });
+}
+
 /// A decryption takes over 1 s at this round trip.
 #[test]
 fn batches_of_consecutive_short_slots_build_no_backlog() {
@@ -121,6 +164,10 @@ fn batches_of_consecutive_short_slots_build_no_backlog() {
         println!("{max_count} shuffled batches waited at most");
         cluster.wait_for_deliveries(1000).await;
     });
+}
+
+fn create_striped_setup() -> Setup {
+    Setup { cover_per_mailbox_per_hour: STRIPED_COVER_PER_HOUR, ..Setup::for_mixing(10) }
 }
 
 /// Returns the time from the close of a new batch to its last slice.
