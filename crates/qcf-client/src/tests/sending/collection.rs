@@ -298,3 +298,16 @@ async fn forged_fingerprint_in_a_later_batch_changes_neither_the_requests_nor_th
         assert_eq!(proof.position, 0, "{behavior:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_withholds_the_epoch_of_a_receipt_only_delays_it() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
+    simulation.lock().is_relay_withholding_transitions = true;
+    simulation.change_parameters(|_| {});
+    simulation.lock().ledger.time_ms = due_ms;
+    assert!(matches!(resolve_status(&user).await, SendStatus::Accepted(_)));
+    simulation.lock().is_relay_withholding_transitions = false;
+    assert!(matches!(resolve_status(&user).await, SendStatus::Saved(_)));
+}
