@@ -84,5 +84,5 @@ The slowest fetches lose a packet of the handshake, or one packet twice at the e
 | `h2`; tokio; rustls; the relay's own code; the rest | 7%; 7%; 5%; 5%; 5% |
 | AES | 5% |
 
-P-384 was the default of `rcgen`, and the self-signed certificate now has P-256. The rest is flat. Frames of six chunks towards the client would save about a tenth, by computation,
+P-384 was the default of `rcgen`, and the self-signed certificate now has P-256, whose signature takes 3.6% of a profile. That saves 11%. The rest is flat. Frames of six chunks towards the client would save about a tenth, by computation,
 but `h2` delivers only whole frames, so the last 192 records would be decrypted after the last byte. An Ed25519 certificate is cheaper still, but browsers refuse it.

@@ -102,7 +102,7 @@ impl SiteCertificate {
     }
 }
 
-/// Every handshake signs with its key, and P-384, the default of `rcgen`, takes ten times as long.
+/// Every handshake signs with its key, and P-384, the default of `rcgen`, takes four times as long.
 fn create_self_signed_certificate() -> Result<rcgen::CertifiedKey<rcgen::KeyPair>, rcgen::Error> {
     let signing_key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     let cert =
