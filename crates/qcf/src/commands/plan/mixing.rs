@@ -6,12 +6,14 @@ use super::Arguments;
 
 /// The threshold at which [`ROW_CPU_MS`] was measured: that of 40 servers.
 const REFERENCE_THRESHOLD: f64 = 14.0;
-/// For one row, over all servers.
-const ROW_CPU_MS: f64 = 65.0;
+/// For one row, over all servers, without AVX-512.
+const ROW_CPU_MS: f64 = 43.0;
 /// The part of that time which verifies hops, and so grows with the square of the threshold.
-const VERIFICATION_FRACTION: f64 = 0.62;
+const VERIFICATION_FRACTION: f64 = 0.55;
+/// Every server checks the work and the proof of each envelope.
+const ENVELOPE_CPU_MS: f64 = 0.5;
 const ROW_SIZE: f64 = 384.0;
-const PROOF_BYTES_PER_ROW: f64 = 160.0;
+const PROOF_BYTES_PER_ROW: f64 = 84.0;
 /// A row's decryption shares, or its plaintext points.
 const SHARE_BYTES_PER_ROW: f64 = 352.0;
 /// A record with its mailbox, in the transaction of its slice.
@@ -59,7 +61,8 @@ impl MixingLoad {
     pub fn get_core_count(&self) -> f64 {
         let scale = self.get_threshold() / REFERENCE_THRESHOLD;
         let row_ms = ROW_CPU_MS * scale * (VERIFICATION_FRACTION * (scale - 1.0) + 1.0);
-        self.get_rows_per_s() * row_ms / 1000.0 / get_quorum(self.server_count) as f64
+        let server_row_ms = row_ms / get_quorum(self.server_count) as f64;
+        (self.get_rows_per_s() * server_row_ms + self.envelopes_per_s * ENVELOPE_CPU_MS) / 1000.0
     }
 
     /// Returns the egress, which equals the ingress. Every attester is assumed to lack a hop's input.

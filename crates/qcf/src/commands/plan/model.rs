@@ -261,7 +261,8 @@ mod tests {
     fn reference_peak_is_mixed_on_two_of_four_cores() {
         let estimate = estimate_costs(&parse_inputs(""), 11);
         assert_eq!((estimate.mixed_rows_per_s, estimate.cores_per_server), (637, 4));
-        assert!((estimate.mixing_cores_per_server - 636.5 * 0.065 / 27.0).abs() < 1e-3);
+        let expected_cores = 636.5 * 0.043 / 27.0 + 500.0 * 0.0005;
+        assert!((estimate.mixing_cores_per_server - expected_cores).abs() < 1e-3);
     }
 
     #[test]
