@@ -4,6 +4,8 @@
 fail. `qcf-mixnet` holds the proofs with which the servers mix instead, and `docs/mixing-proofs.md` specifies them. All of this work, its tests and the
 reviews named here are a model's.
 
+The shuffle described here is that of Terelius and Wikström. [mixing-speed.md](mixing-speed.md) says why Groth's has replaced it, and has later costs.
+
 ## Designs set aside
 
 These figures come from a study with a throwaway prototype, and were not measured again. CPU is for one row, over all 40 servers.
