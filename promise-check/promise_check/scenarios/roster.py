@@ -9,6 +9,8 @@ from .crashes import restart_processes
 from .links import run_conversation
 
 PARAMETER_CHANGE_COUNT = 6
+# A replacement beside f faults exceeds the limit, so the rules of service apply only after it.
+SERVICE_DURATION_S = 30
 
 
 def replace_roster(context: Context) -> None:
@@ -44,6 +46,7 @@ def reshare_beside_faults(context: Context) -> None:
     replaced = cluster.servers[-1:]
     cluster.kill(absent)
     cluster.replace(replaced)
+    time.sleep(SERVICE_DURATION_S)
     cluster.start(absent)
     cluster.wait_until_active(cluster.servers)
     # Every registration now needs the shares of the servers that were absent.
@@ -56,3 +59,4 @@ def reshare_beside_faults(context: Context) -> None:
     cluster.replace(replaced)
     cluster.wait_until_active(cluster.servers)
     context.create_client("after-lies").register()
+    time.sleep(SERVICE_DURATION_S)
