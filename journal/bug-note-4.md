@@ -1,6 +1,6 @@
 # note-4: five small faults around notes
 
-A model-run test of the command line, the page and the bindings saw the first four. Each test was seen failing without its fix, the first through the command line with the same texts.
+A model-run test of the command line, the page and the bindings saw the first four. Their tests were seen failing without the fixes, the first through the command line with the same texts.
 
 | Fault | Cause | Fix | Test |
 |---|---|---|---|

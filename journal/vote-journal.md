@@ -55,3 +55,4 @@ No run had a violation. That disk syncs in 0.1 ms, so [stall-1](bug-stall-1.md) 
 ## Tests
 
 The simulation runs the same order of writes, and a power loss destroys the pair that is being written. Seeds 77000 to 77099 passed both seeded tests, on 09ada847 before it was rebased onto the servers' mixing.
+Seeds 88000 to 88099 passed them on 6e526d33.

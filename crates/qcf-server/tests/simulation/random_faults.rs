@@ -84,24 +84,28 @@ fn keeps_every_promise_under_random_faults() {
 /// The Byzantine servers are present from the start, and count among the f that may lose data.
 #[test]
 fn holds_every_limit_with_byzantine_servers_after_random_faults() {
-    run_seeds(|seed| {
-        // The limits are promised for the default message patterns only.
-        let setup = Setup { tuning: Tuning::default(), ..create_setup(seed) };
-        setup.run(async |cluster| {
-            println!("{:?}", cluster.setup);
-            let fault_limit = cluster.network.get_config().roster.get_fault_limit();
-            // Server 0 may be replaced, and an honest server replaces it.
-            (1..=fault_limit).for_each(|server| cluster.add_random_attacks(server));
-            inject_faults(cluster, FAULT_COUNT / 2).await;
-            cluster.peers.lock().conditions = Conditions::default();
-            start_everywhere(cluster).await;
-            let has_no_change = |cluster: &Cluster| cluster.clients.change.is_none();
-            cluster.wait_until("the last change applies", 30_000, has_no_change).await;
-            wait_for_repairs(cluster).await;
-            cluster.run_within_limits(5000).await;
-            cluster.check_convergence().await;
-        });
-    });
+    run_seeds(|seed| drop(run_byzantine_faults(seed)));
+}
+
+/// Returns a value that is equal only for runs with the same blocks and votes.
+fn run_byzantine_faults(seed: u64) -> impl PartialEq {
+    // The limits are promised for the default message patterns only.
+    let setup = Setup { tuning: Tuning::default(), ..create_setup(seed) };
+    setup.run(async |cluster| {
+        println!("{:?}", cluster.setup);
+        let fault_limit = cluster.network.get_config().roster.get_fault_limit();
+        // Server 0 may be replaced, and an honest server replaces it.
+        (1..=fault_limit).for_each(|server| cluster.add_random_attacks(server));
+        inject_faults(cluster, FAULT_COUNT / 2).await;
+        cluster.peers.lock().conditions = Conditions::default();
+        start_everywhere(cluster).await;
+        let has_no_change = |cluster: &Cluster| cluster.clients.change.is_none();
+        cluster.wait_until("the last change applies", 30_000, has_no_change).await;
+        wait_for_repairs(cluster).await;
+        cluster.run_within_limits(5000).await;
+        cluster.check_convergence().await;
+        (cluster.history.headers.clone(), cluster.peers.lock().votes.clone())
+    })
 }
 
 /// Sends start between the faults, and every accepted one must be delivered once.
@@ -206,6 +210,14 @@ fn a_seed_replays_the_same_run() {
         })
     };
     assert!(run() == run());
+}
+
+#[test]
+#[ignore = "a few runs differ for an unknown cause; see journal/bug-replay-1.md"]
+fn a_seed_replays_the_same_run_with_byzantine_servers() {
+    run_listed_seeds(list_seeds(10..11), |seed| {
+        assert!(run_byzantine_faults(seed) == run_byzantine_faults(seed));
+    });
 }
 
 fn run_seeds(run_seed: fn(u64)) {
