@@ -186,10 +186,8 @@ async fn serve_clients(
         let listener = bind_listener("mail.intake.listen", intake.listen)?;
         tokio::spawn(registrar.prepare_intake(listener, intake, get_network.clone())?);
     }
-    let handler = hooks.wrap_handler(
-        Arc::new(Service { replica: replica.clone(), registrar: registrar.clone() }),
-        &replica,
-    );
+    let handler =
+        hooks.wrap_handler(Arc::new(Service::new(replica.clone(), registrar.clone())), &replica);
     let gateway = qcf_channel::gateway::serve_limited(
         gateway_listener,
         identity,

@@ -112,7 +112,7 @@ impl Cluster {
             gateways.remove(&server);
             if let Some((replica, machine)) = self.get_replica(server).zip(machine) {
                 let registrar = Registrar::new(&client_runtime.mail_config, &keys.identity_key);
-                let service = Service { replica: replica.clone(), registrar: registrar.unwrap() };
+                let service = Service::new(replica.clone(), registrar.unwrap());
                 let identity_key = keys.identity_key.get_public_key();
                 gateways.insert(server, Gateway::new(identity_key, service, machine.clone()));
             }

@@ -433,6 +433,7 @@ impl<E: Runtime> Replica<E> {
             self.handle_event(event)?;
             has_backlog = self.serve_lanes()?;
             if self.time.now_ms >= next_tick_ms {
+                self.status.record_tick_delay(self.time.now_ms - next_tick_ms);
                 next_tick_ms = self.time.add(TICK_INTERVAL);
                 self.run_tick();
             }

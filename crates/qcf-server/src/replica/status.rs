@@ -59,6 +59,9 @@ pub struct Status {
     pub queued_peer_bytes: u64,
     /// The multiple of `round_trip_ms` that the consensus timeouts derive from.
     pub timeout_factor: u32,
+    /// How late the event loop's ticks have been lately. A server that lags passes reads and sends on.
+    #[serde(default)]
+    pub loop_lag_ms: f64,
     pub blocks_total: u64,
     pub records_total: u64,
     pub block_fetches_total: u64,
@@ -96,6 +99,15 @@ impl StatusTimer {
 
     fn restart(&self, time: &Time) {
         self.deadline_ms.store(time.add(TICK_INTERVAL) + STALL_TIMEOUT_MS, Relaxed);
+    }
+}
+
+impl Status {
+    /// Moves `loop_lag_ms` towards the delay of one tick. A pause counts as one late tick among others.
+    pub(super) fn record_tick_delay(&mut self, delay_ms: u64) {
+        const MAX_DELAY_MS: u64 = 50;
+        const WEIGHT: f64 = 1.0 / 16.0;
+        self.loop_lag_ms += (delay_ms.min(MAX_DELAY_MS) as f64 - self.loop_lag_ms) * WEIGHT;
     }
 }
 

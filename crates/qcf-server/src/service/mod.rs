@@ -1,6 +1,7 @@
 //! Answers each kind of client request from the replica and the registrar.
 
 mod read;
+mod shedding;
 
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use qcf_protocol::{
     mixing::{MixingRequest, MixingResponse},
 };
 
+use self::shedding::LoadShedder;
 use crate::{
     Handler, ReplicaHandle,
     registration::{Context, Registrar, issue_probe_share},
@@ -24,6 +26,7 @@ const COMMIT_TIMEOUT: u32 = 50;
 pub struct Service {
     pub replica: ReplicaHandle,
     pub registrar: Registrar,
+    shedder: LoadShedder,
 }
 
 #[async_trait]
@@ -42,6 +45,14 @@ impl Handler for Service {
 }
 
 impl Service {
+    pub fn new(replica: ReplicaHandle, registrar: Registrar) -> Self {
+        Self { replica, registrar, shedder: LoadShedder::default() }
+    }
+
+    fn check_load(&self) -> Result<(), Rejection> {
+        self.shedder.admit_request(self.replica.get_status().loop_lag_ms)
+    }
+
     async fn answer_request(&self, request: Request) -> Result<Response, Rejection> {
         let tip = match request {
             // They verify themselves, and a relay that was away may know only removed servers.
@@ -100,6 +111,11 @@ impl Service {
     }
 
     async fn answer_sender(&self, request: MixingRequest) -> Result<MixingResponse, Rejection> {
+        if let MixingRequest::Terms(_) | MixingRequest::Submit(_) | MixingRequest::Upload(_) =
+            request
+        {
+            self.check_load()?;
+        }
         Ok(match request {
             MixingRequest::Terms(request) => MixingResponse::Terms(
                 self.wait_for_commit(self.replica.get_send_terms(request)).await?,

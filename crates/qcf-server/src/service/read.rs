@@ -24,6 +24,7 @@ type Chunks = BoxStream<'static, Result<ReadChunk, Rejection>>;
 pub fn answer_read(service: Arc<Service>, request: ReadRequest) -> BoxStream<'static, ReadChunk> {
     let chunks = stream::once(async move {
         let tip = service.replica.get_serving_tip()?;
+        service.check_load()?;
         match request {
             ReadRequest::Mailbox(request) => answer_mailbox(service, &tip, request),
             ReadRequest::Range(range) if range.is_valid() => {

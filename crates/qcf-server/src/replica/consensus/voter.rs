@@ -46,6 +46,8 @@ struct ExecutedProposal {
     /// The first payload that is in no job and may have an unverified proof.
     next_index: usize,
     running_count: usize,
+    /// The running jobs with a proof that an endorsement does not replace.
+    required_count: usize,
     has_invalid_proof: bool,
 }
 
@@ -88,11 +90,13 @@ pub struct ProofCheck {
     proposal_number: u64,
     executed: Arc<Executed>,
     indexes: Vec<usize>,
+    is_required: bool,
     network: Arc<Network>,
 }
 
 pub struct ProofCheckResult {
     proposal_number: u64,
+    is_required: bool,
     is_valid: bool,
 }
 
@@ -163,6 +167,7 @@ impl Voter {
             && proposal.number == result.proposal_number
         {
             proposal.running_count -= 1;
+            proposal.required_count -= usize::from(result.is_required);
             proposal.has_invalid_proof |= !result.is_valid;
         }
     }
@@ -188,6 +193,7 @@ impl Voter {
                 executed,
                 next_index: 0,
                 running_count: 0,
+                required_count: 0,
                 has_invalid_proof: false,
             }
         });
@@ -201,16 +207,23 @@ impl Voter {
                 indexes.push(proposal.next_index);
                 proposal.next_index += 1;
             }
+            let body = &proposal.executed.block.body;
+            let mut payloads = indexes.iter().filter_map(|&index| Payload::from_body(body, index));
+            let is_required = !payloads.all(|payload| payload.is_paid_with_work());
+            proposal.required_count += usize::from(is_required);
             self.running_count += 1;
             proposal.running_count += 1;
             checks.push(ProofCheck {
                 proposal_number: proposal.number,
                 executed: proposal.executed.clone(),
                 indexes,
+                is_required,
                 network: epoch.network.clone(),
             });
         }
-        if proposal.running_count == 0 && !proposal.skip_verified_payloads(known) {
+        let awaited_count =
+            if known.is_endorsed { proposal.required_count } else { proposal.running_count };
+        if awaited_count == 0 && !proposal.skip_verified_payloads(known) {
             return Some(VoterAction::Accept(proposal.executed.block.clone()));
         }
         (!checks.is_empty()).then_some(VoterAction::CheckProofs(checks))
@@ -247,7 +260,11 @@ impl ProofCheck {
                     && candidate.verify_proof(&self.network)
             })
         });
-        ProofCheckResult { proposal_number: self.proposal_number, is_valid }
+        ProofCheckResult {
+            proposal_number: self.proposal_number,
+            is_required: self.is_required,
+            is_valid,
+        }
     }
 }
 
@@ -378,9 +395,22 @@ mod tests {
         let Some(VoterAction::CheckProofs(checks)) = scenario.check_proposal(request) else {
             panic!("no work was checked");
         };
-        checks.into_iter().for_each(|check| scenario.voter.finish_proof_check(check.run()));
+        assert!(scenario.check_proposal(request).is_none());
         scenario.is_endorsed = true;
         assert_eq!(scenario.decide_vote(request), (0, Ok(())));
+        checks.into_iter().for_each(|check| scenario.voter.finish_proof_check(check.run()));
+    }
+
+    #[test]
+    fn an_endorsement_replaces_no_other_proof() {
+        let mut scenario = Scenario { is_endorsed: true, ..Scenario::new() };
+        let fixture = &mut scenario.fixture;
+        let mut groups = fixture.create_groups(0, 200);
+        Arc::make_mut(&mut groups[0]).pass = groups[1].pass;
+        let body = Body { groups, ..Body::default() };
+        let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
+        let request = scenario.store_block(&executed);
+        assert_eq!(scenario.decide_vote(request), (2, Err(Refusal::InvalidProof)));
     }
 
     #[test]
