@@ -37,7 +37,10 @@ use self::{
     traffic::Phone,
     volume::ExtraRequest,
 };
-pub use self::{plot::draw_linkability, report::Audit};
+pub use self::{
+    plot::draw_linkability,
+    report::{Audit, SyncAudit},
+};
 use crate::{reference, send::FREE_SETTINGS, temporary_cluster::TemporaryCluster};
 
 /// One hour at the reference peak is 1.8 million sends, for 10,000 pairs.
@@ -64,10 +67,7 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
     report_progress("Scanning a cluster that logs at trace level");
     let seizure = seizure::audit_seizure(&runtime, options.base_port)?;
 
-    // Proof of work depends on nothing secret, and would only add noise to the times.
-    let parameters =
-        Parameters { challenge_difficulty: 4, ..Parameters::new(reference::MAILBOX_BITS) };
-    let cluster = TemporaryCluster::start(parameters, FREE_SETTINGS, "info", options.base_port)?;
+    let cluster = start_cluster(options.base_port)?;
     let (questions, has_identical_sizes) =
         runtime.block_on(run_experiments(&cluster, options, &report_progress))?;
     let network = cluster.network.clone();
@@ -100,16 +100,7 @@ async fn run_experiments(
     options: &AuditOptions,
     report_progress: &impl Fn(&str),
 ) -> Result<(Vec<Question>, bool)> {
-    let tap = Arc::new(Tap::new(cluster.create_transport(), cluster.network.clone()));
-    // The cluster is saturated, and an operation that times out would end the audit. A sender picks a slot
-    // that stays open for 30 round trips, so each 100 ms of `round_trip` adds 3 s to every send.
-    let timing = Timing {
-        round_trip: Duration::from_millis(200),
-        timeout: Duration::from_secs(60),
-        ..Timing::default()
-    };
-    let core = Core::new(cluster.network.clone(), tap.clone(), timing);
-    let real = Experiment { cluster, tap, core, pair_count: options.pair_count, is_leaky: false };
+    let real = create_experiment(cluster, options.pair_count);
     let control_pair_count =
         (options.pair_count / PAIRS_PER_CONTROL_PAIR).max(MIN_CONTROL_PAIR_COUNT);
     let leaky = Experiment { pair_count: control_pair_count, is_leaky: true, ..real.clone() };
@@ -121,23 +112,51 @@ async fn run_experiments(
     let (mut controls, _) =
         run_variant(&leaky, &phones, MIN_CONTROL_PAIR_COUNT, report_progress).await?;
     report_progress("Recording syncs");
-    results.0.extend(
-        Experiment { pair_count: options.sync_pair_count, ..real.clone() }.observe_syncs()?.0,
-    );
-    controls
-        .0
-        .extend(Experiment { pair_count: MIN_CONTROL_PAIR_COUNT, ..leaky }.observe_syncs()?.0);
+    let sync_questions = ask_sync_questions(cluster, options.sync_pair_count)?;
     report_progress("Recording fetches of crafted records");
     let crafted = Experiment { pair_count: options.crafted_pair_count, ..real };
     let [result, control] = crafted.observe_crafted_records(options.crafted_record_count).await?;
     results.0.extend(result.0);
     controls.0.extend(control.0);
-    let questions = results
-        .0
-        .into_iter()
-        .zip(controls.0)
-        .map(|((question, result), (_, control))| Question { question, result, control });
-    Ok((questions.collect(), has_identical_sizes))
+    Ok((pair_results(results, controls).chain(sync_questions).collect(), has_identical_sizes))
+}
+
+/// Runs only the experiments on syncs, which take a small part of a whole audit's CPU time.
+pub fn run_sync_audit(pair_count: usize, base_port: Option<u16>) -> Result<SyncAudit> {
+    let (runtime, cluster) = (tokio::runtime::Runtime::new()?, start_cluster(base_port)?);
+    let _guard = runtime.enter();
+    ask_sync_questions(&cluster, pair_count).map(SyncAudit::new)
+}
+
+fn ask_sync_questions(cluster: &TemporaryCluster, pair_count: usize) -> Result<Vec<Question>> {
+    let real = create_experiment(cluster, pair_count);
+    let leaky = Experiment { pair_count: MIN_CONTROL_PAIR_COUNT, is_leaky: true, ..real.clone() };
+    Ok(pair_results(real.observe_syncs()?, leaky.observe_syncs()?).collect())
+}
+
+fn pair_results(results: Results, controls: Results) -> impl Iterator<Item = Question> {
+    let pairs = results.0.into_iter().zip(controls.0);
+    pairs.map(|((question, result), (_, control))| Question { question, result, control })
+}
+
+fn start_cluster(base_port: Option<u16>) -> Result<TemporaryCluster> {
+    // Proof of work depends on nothing secret, and would only add noise to the times.
+    let parameters =
+        Parameters { challenge_difficulty: 4, ..Parameters::new(reference::MAILBOX_BITS) };
+    TemporaryCluster::start(parameters, FREE_SETTINGS, "info", base_port)
+}
+
+fn create_experiment(cluster: &TemporaryCluster, pair_count: usize) -> Experiment<'_> {
+    let tap = Arc::new(Tap::new(cluster.create_transport(), cluster.network.clone()));
+    // The cluster is saturated, and an operation that times out would end the audit. A sender picks a slot
+    // that stays open for 30 round trips, so each 100 ms of `round_trip` adds 3 s to every send.
+    let timing = Timing {
+        round_trip: Duration::from_millis(200),
+        timeout: Duration::from_secs(60),
+        ..Timing::default()
+    };
+    let core = Core::new(cluster.network.clone(), tap.clone(), timing);
+    Experiment { cluster, tap, core, pair_count, is_leaky: false }
 }
 
 async fn run_variant(

@@ -28,6 +28,16 @@ pub struct Audit {
     pub desk_lists: Vec<DeskResult>,
 }
 
+/// The rows of an [`Audit`] on syncs.
+#[derive(Serialize)]
+pub struct SyncAudit {
+    pub failures: Vec<String>,
+    pub questions: Vec<Question>,
+}
+
+/// The subject, whether it leaks, and whether its control was caught.
+type Verdict = (&'static str, bool, bool);
+
 #[derive(Serialize)]
 pub struct Question {
     pub question: &'static str,
@@ -47,11 +57,7 @@ impl Audit {
                 linkability.control.is_leak(),
             ),
         ];
-        verdicts.extend(
-            self.questions
-                .iter()
-                .map(|row| (row.question, row.result.is_leak(), row.control.is_leak())),
-        );
+        verdicts.extend(self.questions.iter().map(Question::get_verdict));
         verdicts.extend(
             self.extra_requests
                 .iter()
@@ -60,32 +66,35 @@ impl Audit {
         verdicts.extend(self.observers.iter().map(|row| {
             (row.get_subject(), row.result.exceeds(row.goal), row.control.is_success(row.goal))
         }));
-        let failures = verdicts.into_iter().flat_map(|(subject, is_leak, is_control_caught)| {
-            [
-                is_leak.then(|| format!("Leak: {subject}")),
-                (!is_control_caught).then(|| format!("Control not caught: {subject}")),
-            ]
-        });
-        failures.flatten().collect()
+        describe_failures(verdicts)
+    }
+}
+
+impl SyncAudit {
+    pub(super) fn new(questions: Vec<Question>) -> Self {
+        Self {
+            failures: describe_failures(questions.iter().map(Question::get_verdict).collect()),
+            questions,
+        }
+    }
+}
+
+impl Question {
+    fn get_verdict(&self) -> Verdict {
+        (self.question, self.result.is_leak(), self.control.is_leak())
+    }
+}
+
+impl fmt::Display for SyncAudit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_questions(formatter, &self.questions)?;
+        formatter.write_str(&self.failures.join("\n"))
     }
 }
 
 impl fmt::Display for Audit {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            formatter,
-            "{:52} {:>6}  {:13}  {:5}  Control",
-            "Recorded on a cluster", "Pairs", "AUC (95%)", "Limit"
-        )?;
-        for Question { question, result: Auc { pairs, auc, margin, limit }, control } in
-            &self.questions
-        {
-            writeln!(
-                formatter,
-                "{question:52} {pairs:6}  {auc:.3} ± {margin:.3}  {limit:.3}  {:.3}",
-                control.auc
-            )?;
-        }
+        write_questions(formatter, &self.questions)?;
         writeln!(
             formatter,
             "Identical sizes for registered and unregistered addresses: {}",
@@ -165,4 +174,30 @@ impl fmt::Display for Audit {
             failures => write!(formatter, "\n{}", failures.join("\n")),
         }
     }
+}
+
+fn describe_failures(verdicts: Vec<Verdict>) -> Vec<String> {
+    let failures = verdicts.into_iter().flat_map(|(subject, is_leak, is_control_caught)| {
+        [
+            is_leak.then(|| format!("Leak: {subject}")),
+            (!is_control_caught).then(|| format!("Control not caught: {subject}")),
+        ]
+    });
+    failures.flatten().collect()
+}
+
+fn write_questions(formatter: &mut fmt::Formatter<'_>, questions: &[Question]) -> fmt::Result {
+    writeln!(
+        formatter,
+        "{:52} {:>6}  {:13}  {:5}  Control",
+        "Recorded on a cluster", "Pairs", "AUC (95%)", "Limit"
+    )?;
+    for Question { question, result: Auc { pairs, auc, margin, limit }, control } in questions {
+        writeln!(
+            formatter,
+            "{question:52} {pairs:6}  {auc:.3} ± {margin:.3}  {limit:.3}  {:.3}",
+            control.auc
+        )?;
+    }
+    Ok(())
 }

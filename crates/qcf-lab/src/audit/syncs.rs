@@ -3,6 +3,8 @@
 //! They record what the link and the relay see. A server that gets the upload can tell.
 
 use std::{
+    collections::BTreeSet,
+    future::pending,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -16,10 +18,12 @@ use super::experiment::{Experiment, Results, TrialQueue, run_workers};
 
 /// Longer than two blocks, so that a sync starts at a random phase of their cycle.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(300);
+/// About the duration of a sync.
+const MAX_START_DELAY: Duration = Duration::from_secs(4);
 /// Random letters and digits of this length take four records.
 const MAX_NOTE_LENGTH: usize = 1100;
 /// Each waits for most of a sync.
-const MAX_WORKER_COUNT: usize = 200;
+const MAX_WORKER_COUNT: usize = 500;
 
 /// One source or reader.
 struct Trial {
@@ -36,23 +40,18 @@ impl Experiment<'_> {
     pub fn observe_syncs(&self) -> Result<Results> {
         let (queue, profile_count) =
             (TrialQueue::new(&[false, true], self.pair_count), AtomicUsize::new(0));
-        let create_client = || {
-            let name = format!("sync-{}-{}", self.is_leaky, profile_count.fetch_add(1, Relaxed));
-            anyhow::Ok((
-                self.cluster.create_client(&self.core, &name)?,
-                self.cluster.get_profile_directory(&name),
-            ))
-        };
-        let workers = vec![(); self.pair_count.min(MAX_WORKER_COUNT)];
+        let create_name =
+            || format!("sync-{}-{}", self.is_leaky, profile_count.fetch_add(1, Relaxed));
+        let workers = vec![(); (2 * self.pair_count).min(MAX_WORKER_COUNT)];
         let trials = run_workers(&workers, async |()| {
             let mut trials = Vec::new();
             while let Some(is_source) = queue.pop() {
-                let ((client, directory), (new_client, new_directory)) =
-                    (create_client()?, create_client()?);
-                let later_client = if is_source { &client } else { &new_client };
-                trials.push(self.run_sync_trial(&client, later_client, is_source).await?);
-                drop((client, new_client));
-                [directory, new_directory].iter().try_for_each(std::fs::remove_dir_all)?;
+                let name = create_name();
+                let later_name = if is_source { name.clone() } else { create_name() };
+                trials.push(self.run_sync_trial(&name, &later_name, is_source).await?);
+                for name in BTreeSet::from([name, later_name]) {
+                    std::fs::remove_dir_all(self.cluster.get_profile_directory(&name))?;
+                }
             }
             Ok::<_, anyhow::Error>(trials)
         })?;
@@ -81,10 +80,11 @@ impl Experiment<'_> {
 
     async fn run_sync_trial(
         &self,
-        client: &Client,
-        later_client: &Client,
+        profile_name: &str,
+        later_profile_name: &str,
         is_source: bool,
     ) -> Result<Trial> {
+        let client = self.start_client(profile_name).await?;
         client.sync(&FetchOptions::default()).await?;
         let note =
             Alphanumeric.sample_string(&mut rand::rng(), rand::random_range(1..=MAX_NOTE_LENGTH));
@@ -94,30 +94,48 @@ impl Experiment<'_> {
         if is_source && !self.is_leaky {
             client.queue_draft(&draft, &options)?;
         }
-        let mut is_sent = false;
-        let sync = async {
-            let upload = client.sync(&FetchOptions::default()).await?.upload;
-            is_sent = upload.is_some_and(|upload| !upload.accepted_ids.is_empty());
-            if is_source && self.is_leaky {
-                let options = options.without_waiting();
-                is_sent = client
-                    .send_with_options(&draft, &options, std::future::pending())
-                    .await?
-                    .is_accepted;
-            }
-            Ok(())
+        let send_directly = async || {
+            let options = options.clone().without_waiting();
+            Ok(client.send_with_options(&draft, &options, pending()).await?.is_accepted)
         };
-        let second_sync = self.record_sync(sync).await?;
-        let sync = async { Ok(later_client.sync(&FetchOptions::default()).await.map(drop)?) };
-        Ok(Trial { is_source, second_sync, later_sync: self.record_sync(sync).await?, is_sent })
+        let (second_sync, is_sent) = match is_source && self.is_leaky {
+            true => self.record_sync(profile_name, send_directly).await?,
+            false => self.record_sync(profile_name, async || Ok(false)).await?,
+        };
+        let (later_sync, _) = self.record_sync(later_profile_name, async || Ok(false)).await?;
+        Ok(Trial { is_source, second_sync, later_sync, is_sent })
     }
 
-    async fn record_sync(&self, sync: impl Future<Output = Result<()>>) -> Result<Vec<f32>> {
-        let idle_time = MAX_IDLE_TIME.mul_f64(rand::random());
-        Ok(self
-            .tap
-            .record_operation(idle_time, Duration::ZERO, sync)
-            .await?
-            .extract_relay_features())
+    /// Opens a profile at a random time, as an app's wake-up does. The workers would otherwise load the
+    /// cluster in waves, in which each class has its own phase.
+    async fn start_client(&self, profile_name: &str) -> Result<Client> {
+        let client = self.cluster.create_client(&self.core, profile_name)?;
+        tokio::time::sleep(MAX_START_DELAY.mul_f64(rand::random())).await;
+        Ok(client)
+    }
+
+    /// Returns the features of a sync that `send` follows, and whether either has sent a note. A sync that a
+    /// busy relay defers makes no request, whatever is queued, so the next one is recorded.
+    async fn record_sync(
+        &self,
+        profile_name: &str,
+        send: impl AsyncFn() -> Result<bool>,
+    ) -> Result<(Vec<f32>, bool)> {
+        let client = self.start_client(profile_name).await?;
+        loop {
+            let (idle_time, mut is_sent) = (MAX_IDLE_TIME.mul_f64(rand::random()), None);
+            let sync = async {
+                let report = client.sync(&FetchOptions::default()).await?;
+                if !report.is_deferred() {
+                    let has_note = report.upload.is_some_and(|it| !it.accepted_ids.is_empty());
+                    is_sent = Some(send().await? || has_note);
+                }
+                Ok(())
+            };
+            let view = self.tap.record_operation(idle_time, Duration::ZERO, sync).await?;
+            if let Some(is_sent) = is_sent {
+                return Ok((view.extract_relay_features(), is_sent));
+            }
+        }
     }
 }

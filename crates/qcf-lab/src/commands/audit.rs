@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use qcf::outcome::{CommandResult, Exit, Report};
 
-use crate::audit::{AuditOptions, draw_linkability, run_audit};
+use crate::audit::{AuditOptions, draw_linkability, run_audit, run_sync_audit};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +25,9 @@ pub struct Arguments {
     /// The pairs of syncs for each question. A pair takes six syncs of about 4 s [default: PAIRS]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
     sync_pairs: Option<u32>,
+    /// Ask only the two questions on syncs
+    #[arg(long, conflicts_with = "plot")]
+    only_syncs: bool,
     /// The records that are crafted for one address
     #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(3..=10_000))]
     crafted_records: u32,
@@ -37,6 +40,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    let sync_pair_count = arguments.sync_pairs.unwrap_or(arguments.pairs) as usize;
+    let select_exit =
+        |failures: &[String]| if failures.is_empty() { Exit::Done } else { Exit::Failed };
+    if arguments.only_syncs {
+        let audit = run_sync_audit(sync_pair_count, arguments.base_port)?;
+        return Ok(Report::new(&audit, audit.to_string()).with_exit(select_exit(&audit.failures)));
+    }
     let get_costly_pair_count =
         |count: Option<u32>| count.unwrap_or(arguments.pairs / 10).max(50) as usize;
     let audit = run_audit(&AuditOptions {
@@ -46,13 +56,12 @@ pub fn run(arguments: Arguments) -> CommandResult {
         crafted_record_count: arguments.crafted_records as usize,
         // The goal is only 0.01 above the exact advantage, and 20,000 pairs give a margin of 0.01.
         observer_pair_count: arguments.observer_pairs.unwrap_or(2 * arguments.pairs) as usize,
-        sync_pair_count: arguments.sync_pairs.unwrap_or(arguments.pairs) as usize,
+        sync_pair_count,
         base_port: arguments.base_port,
     })?;
     if let Some(path) = &arguments.plot {
         std::fs::write(path, draw_linkability(&audit.linkability.points))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let exit = if audit.failures.is_empty() { Exit::Done } else { Exit::Failed };
-    Ok(Report::new(&audit, audit.to_string()).with_exit(exit))
+    Ok(Report::new(&audit, audit.to_string()).with_exit(select_exit(&audit.failures)))
 }
