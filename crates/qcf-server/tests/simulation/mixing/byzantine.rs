@@ -74,6 +74,25 @@ fn the_hops_of_one_author_that_a_server_verifies_and_stores_grow_logarithmically
     });
 }
 
+/// One of the four liars has the first turn, so the next author shuffles its abandoned output ahead.
+#[test]
+fn the_next_author_discards_its_shuffle_of_an_output_that_is_not_committed() {
+    for liar in 0..4 {
+        Setup::for_mixing(4).run(async |cluster| {
+            let mut author = FaultyAuthor::new(AuthorFault::AbandonedHops);
+            author.abandoned_count = 1;
+            cluster.add_attack(liar, author);
+            stop_honest_turns(cluster, 0).await;
+            let has_hop =
+                |it: &Cluster| BatchStep::find_committed(it).is_some_and(|it| it.hop.index == 1);
+            cluster.wait_until("the liar's second hop is committed", 20 * TURN_MS, has_hop).await;
+            let duration_ms = check_deliveries(cluster).await;
+            assert!(duration_ms < TURN_MS, "{duration_ms} ms after the hop of server {liar}");
+            assert_eq!(list_faults(cluster), [].into());
+        });
+    }
+}
+
 #[test]
 fn a_combiner_gets_shares_only_of_the_last_output_and_commits_no_invented_plaintexts() {
     Setup::for_mixing(4).run(async |cluster| {

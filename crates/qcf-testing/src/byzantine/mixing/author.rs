@@ -41,6 +41,8 @@ pub enum AuthorFault {
 pub struct FaultyAuthor {
     /// Each hop that an honest server has attested.
     pub attested_hops: Rc<RefCell<Vec<SignedHop>>>,
+    /// With [`AuthorFault::AbandonedHops`], it commits a hop once this many earlier ones were attested.
+    pub abandoned_count: usize,
     fault: AuthorFault,
     /// By query id, with the attestations so far.
     hops: BTreeMap<u64, (SignedHop, BTreeMap<ServerIndex, Signature>)>,
@@ -63,7 +65,15 @@ impl AuthorFault {
 impl FaultyAuthor {
     pub fn new(fault: AuthorFault) -> Self {
         let (attested_hops, hops, blobs, query_timer, hop_timer) = Default::default();
-        Self { attested_hops, fault, hops, blobs, query_timer, hop_timer }
+        Self {
+            attested_hops,
+            abandoned_count: usize::MAX,
+            fault,
+            hops,
+            blobs,
+            query_timer,
+            hop_timer,
+        }
     }
 
     fn create_hop(&mut self, cluster: &mut Cluster, server: usize, step: &BatchStep) -> Option<()> {
@@ -109,15 +119,20 @@ impl Attack for FaultyAuthor {
         let Some(step) = BatchStep::find_committed(cluster) else { return };
         let is_current =
             self.hops.last_key_value().is_some_and(|(_, (hop, _))| hop.statement.hop == step.hop);
+        let is_final = self.hops.last_key_value().is_some_and(|(_, (hop, _))| {
+            let attested_hops = self.attested_hops.borrow();
+            attested_hops.get(..self.abandoned_count).is_some_and(|it| !it.contains(hop))
+        });
         if !is_current
             || (self.fault == AuthorFault::AbandonedHops
+                && !is_final
                 && self.hop_timer.restart_if_due(cluster, HOP_LIFETIME_MS))
         {
             self.create_hop(cluster, server, &step);
         }
         let Some((&id, (hop, signatures))) = self.hops.last_key_value() else { return };
         cluster.request_job(server, id, JobRequest::AttestHop(*hop));
-        if signatures.len() > 1 && self.fault != AuthorFault::AbandonedHops {
+        if signatures.len() > 1 && (is_final || self.fault != AuthorFault::AbandonedHops) {
             let attestations = Attestations::aggregate(signatures.clone()).unwrap();
             let certificate = HopCertificate { hop: *hop, attestations };
             cluster.gossip_transaction(server, Transaction::Hop(Box::new(certificate)));

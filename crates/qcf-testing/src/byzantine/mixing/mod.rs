@@ -130,6 +130,9 @@ fn is_hop_request(message: &Message) -> bool {
 }
 
 fn create_blob_response(blob: &[u8], offset: u64) -> QueryResponse {
-    let mut parts = blob[offset as usize..].chunks(qcf_server::replica::messages::BLOB_PART_SIZE);
+    let mut parts = blob
+        .get(offset as usize..)
+        .unwrap_or_default()
+        .chunks(qcf_server::replica::messages::BLOB_PART_SIZE);
     QueryResponse::Blob(parts.next().map(<[u8]>::to_vec))
 }
