@@ -94,6 +94,18 @@ Not built: sending the output while its proof is computed, which would hide abou
 
 A hop uses all cores. With 81,920 rows on 4 threads, proving took 111 µs a row against 445 on one, and verifying 34.7 against 132.
 
+### Runs on real processes
+
+`benchmarks/mixing.py` ran once for each row, at c1397ed1 on the EPYC with 32 cores. It then assumed one batch, so these runs give no CPU time for a row, and no time for a hop.
+
+| Servers | Load | Result |
+|---|---|---|
+| 13; 40 | 100 sends, with 8,196; 16,388 rows of cover in each batch | No violation. Delivery took 44 / 53 s; 95 / 122 s at p50 / p99. |
+| 40 | The same with 65,540 rows of cover | Stopped after 230 s, with 26 of the 32 cores busy |
+| 13 with one thread; 7 with two | 1,000; 2,500 sends a second | **The lab exited with 1, and its cause was not kept.** On the Xeon at a load near 400, 614 of 9,000 sends at 300 a second got no acceptance. |
+
+So it is not known whether late attesters cause repeated work near saturation, and 2,000 sends a second are computed and not measured.
+
 ## Comparison with other code
 
 **Speed.** `strand` 0.3.0 (commit 8dfe69d) shuffles ciphertexts of 30 bytes with the proof of Terelius and Wikström. In one process on the loaded Xeon, both with AVX2, it took 446 to 491 µs of CPU time to shuffle and prove one, and 474 to 502 to verify
