@@ -169,9 +169,11 @@ async def time_python(session: Session, profiles: list[str]) -> None:
 
 
 @contextmanager
-def launch_ui(session: Session, *options: str) -> Iterator[Callable[..., str]]:
+def launch_ui(
+    qcf: Path, network_file: Path, *options: str
+) -> Iterator[Callable[..., str]]:
     """Yields a function that gets a page, or posts a form and follows its redirect."""
-    command = [str(session.qcf), "ui", "--network", str(session.network_file)]
+    command = [str(qcf), "ui", "--network", str(network_file)]
     command += ["--interval-s", "3600", "--profile", *options]
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
@@ -203,7 +205,7 @@ def time_page(session: Session, profiles: list[str]) -> None:
         "fetch": ("fetch", {"action": "fetch"}),
     }
     for profile in profiles:
-        with launch_ui(session, profile) as load_page:
+        with launch_ui(session.qcf, session.network_file, profile) as load_page:
             for name, (path, form) in requests.items():
                 with time_operation(name):
                     load_page(path, **form)
@@ -225,19 +227,27 @@ def time_page(session: Session, profiles: list[str]) -> None:
                 with time_operation(name):
                     load_page("bulk", all_from=newest_id, action=action)
         with ExitStack() as stack:
-            launch = launch_ui(session, f"{profile}-locked", *session.unlock_options)
+            launch = launch_ui(
+                session.qcf,
+                session.network_file,
+                f"{profile}-locked",
+                *session.unlock_options,
+            )
             with time_operation("locked_open"):
                 load_page = stack.enter_context(launch)
             with time_operation("locked_commit"):
                 load_page("bulk", action="unread", **{session.message_id: ""})
 
 
-def create_drivers(binaries: Path, directory: Path) -> dict[str, Driver]:
-    """Generates and compiles the bindings in `directory`."""
+def generate_bindings(binaries: Path, directory: Path) -> None:
+    """Writes their sources to `directory`, from which Python then imports."""
     library = shutil.copy(binaries / "libqcf_ffi.so", directory)
     options = ["--language=python", "--language=kotlin", "--no-format", "--out-dir"]
     run_program(binaries / "uniffi-bindgen", "generate", library, *options, directory)
     sys.path.append(str(directory))
+
+
+def create_kotlin_driver(directory: Path) -> Driver:
     compiler = Path(shutil.which("kotlinc") or sys.exit("kotlinc is not on PATH"))
     libraries = compiler.resolve().parents[1] / "lib"
     jna_jar = os.environ.get("JNA_JAR", "/usr/share/java/jna.jar")
@@ -257,11 +267,18 @@ def create_drivers(binaries: Path, directory: Path) -> dict[str, Driver]:
         class_path,
         "InterfacesKt",
     ]
+    return partial(time_program, java)
+
+
+def create_drivers(
+    binaries: Path, directory: Path, has_kotlin: bool
+) -> dict[str, Driver]:
+    generate_bindings(binaries, directory)
     return {
         "Command line": time_command_line,
         "Library": partial(time_program, [str(binaries / "examples/time_operations")]),
         "Python": lambda session, profiles: asyncio.run(time_python(session, profiles)),
-        "Kotlin": partial(time_program, java),
+        **({"Kotlin": create_kotlin_driver(directory)} if has_kotlin else {}),
         "`qcf ui`": time_page,
     }
 
@@ -285,16 +302,24 @@ def measure_driver(
 
 
 @contextmanager
-def start_session(binaries: Path, message_count: int) -> Iterator[Session]:
+def hold_cluster(
+    binaries: Path, record_count: int, request_count: int
+) -> Iterator[Path]:
+    """Yields the network file of a cluster with these records in its desk mailbox."""
     command = [f"{binaries}/qcf-lab", "desk", f"{binaries}/qcf", "--hold", "--runs=0"]
-    command += [f"--records={message_count}", f"--requests={message_count}"]
+    command += [f"--records={record_count}", f"--requests={request_count}"]
     pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as lab:
+        assert lab.stdout
+        yield Path(lab.stdout.readline().strip())
+
+
+@contextmanager
+def start_session(binaries: Path, message_count: int) -> Iterator[Session]:
     with (
-        subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as lab,
+        hold_cluster(binaries, message_count, message_count) as network_file,
         tempfile.TemporaryDirectory() as scratch,
     ):
-        assert lab.stdout
-        network_file = Path(lab.stdout.readline().strip())
         yield Session(binaries / "qcf", network_file, Path(scratch))
 
 
@@ -303,10 +328,11 @@ def main() -> None:
     parser.add_argument("--binaries", type=Path, default=Path("target/release"))
     parser.add_argument("--messages", type=int, nargs="+", default=[10, 100_000])
     parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--no-kotlin", dest="kotlin", action="store_false")
     options = parser.parse_args()
     cells: dict[tuple[str, str], list[str]] = defaultdict(list)
     with tempfile.TemporaryDirectory() as directory:
-        drivers = create_drivers(options.binaries, Path(directory))
+        drivers = create_drivers(options.binaries, Path(directory), options.kotlin)
         for message_count in options.messages:
             with start_session(options.binaries, message_count) as session:
                 for column, driver in drivers.items():
