@@ -213,7 +213,7 @@ fn describe_lateness(network: &Network, error: &VerifyError) -> String {
             format!("the proposal expired at {}; propose it again", format_time(*expiry_ms))
         }
         VerifyError::Change(ChangeError::PeriodStarted { period }) => format!(
-            "it changes mailbox_bits of period {period}, which starts at {} and has had an open slot; \
+            "it changes mailbox_bits of period {period}, which started at {} or has open slots; \
             propose it again for a later period",
             format_time(network.get_schedule().get_period_start_ms(*period))
         ),
