@@ -24,7 +24,7 @@ The price: a new desk reads two mailboxes until the period closes, and a desk of
 In the simulation with real replicas and clients, default slots and 60 requests a slot, the neighbor downloaded 66 records in the slot before the listing, 37 in the slot in whose middle it came, and 11 in the next. Cover has a mean of 8.
 
 ## What I got wrong, or did not build
-- I first fixed a period's desks at its start, as archives do. Its slots open 100 minutes earlier, so a listing in that time would have hidden the requests that were already accepted.
+- I first planned to fix a period's desks at its start, as archives do. Its slots open 100 minutes earlier, so a listing in that time would have hidden the requests that were already accepted.
 - The order of messages was (period, position), which means nothing across two logs: a follow-up would have shown as a new request. Two logs of one period are now ordered by slot.
 - A long note can have one part in each mailbox at a period's end, so its missing parts wait for the earlier of both checks.
 - A withdrawn listing could end its read at the first record that is much later. That is unsound: after an outage a notice can precede the delayed batches. So an offline device reads to the present.
@@ -51,4 +51,4 @@ Beyond 1,000 desks the phones gain little, while the egress to the desks grows l
 The gap was not time but the stale result: a script that fetches once had less than half of the three days. The change gains no measurable time. The floor is 0.93 ms for each record and virtual core, against 0.6 ms for one
 pairing on a core by itself; I did not find out whether shared physical cores explain that. Only fewer or faster pairings would help, as [cheaper-reads.md](cheaper-reads.md) says. Phones keep 256 MiB, which bounds what a flood costs them.
 
-`benchmarks/interfaces.py` found nothing that a person would wait for beside a send and a restore. With 100,000 messages the page took 25 to 80 ms more for each view than in abece70, on another machine. I did not trace that.
+`benchmarks/interfaces.py` found nothing that a person would wait for beside a send and a restore. With 100,000 messages the page took 15 to 80 ms more for each view of the inbox than in abece70, on another machine. I did not trace that.
