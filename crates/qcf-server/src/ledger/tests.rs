@@ -80,6 +80,10 @@ impl TestChain {
                 self.keys.contains_key(&(*key, expiry_s))
             })?;
         }
+        for transaction in &body.transactions {
+            let key = to_record_key(&transaction.compute_id());
+            executor.add_transaction(transaction, key, |_, _| None)?;
+        }
         executor.build_block(body)
     }
 
