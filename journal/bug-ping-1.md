@@ -8,4 +8,4 @@ a fast link: ranges were requested too late, and hedged too early. Two of 40 fet
 
 **Fix.** The two times bound the round trip from below and above, and the sample is the current estimate clamped to those bounds. On an idle link they are equal, so nothing changes there.
 
-**Test.** `ping_during_a_download_moves_the_round_trip_only_into_its_bounds` was seen failing. [slow-phone.md](slow-phone.md) has the gain.
+**Test.** `ping_during_a_download_moves_the_round_trip_only_into_its_bounds` was seen failing. [slow-phone.md](slow-phone.md) has the gain of this fix together with others.

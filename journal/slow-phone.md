@@ -60,6 +60,21 @@ Those connections are idle often enough for BBR to skip the pause.
 
 The price of the earlier request is the relay's memory: up to two streams for each slow phone, or 1.4 MB, in place of 0.9 MB.
 
+## All changes together
+
+`shutdown --scale 0.001 --servers 7 --registration-rate 0`, cut to 8 emulated phones 2.2 s apart, without sends or faults. One release build had a switch for the changes above and for [ping-1](bug-ping-1.md).
+Both settings ran side by side on separate cores of an idle machine with 32 cores, three times with new seeds. No fetch failed. Times are each run's median and slowest, in s.
+
+| Phone | Floor | Without the changes | With them |
+|---|---|---|---|
+| Slow, 1.6 to 1.7 MB | 15.4 | 19.9, 21.8; 20.6, 22.8; 20.0, 21.6 | 18.1, 18.7; 17.7, 18.9; 18.0, 19.6 |
+| Its time above its own floor: median (range) of 24 | | 4.9 (3.8 to 7.3) | 2.6 (1.8 to 3.8), or 1.17 times the floor |
+| Reference, 0.23 MB, with `--rtt-ms 100` and no regions | 0.8 | 1.04, 1.18; 1.05, 1.19; 1.05, 1.17 | 0.98, 1.05; 1.02, 1.23; 1.02, 1.15 |
+
+The halved cover by itself, before these changes: with `--cover-per-hour 48` a week has 2.95 MB and the median of 18 phones took 34.9, 37.0 and 38.3 s, against 1.62 MB and 20.4, 22.0 and 21.2 s. Those phones shared their cores, which overstates the larger download.
+
+**What failed.** A first comparison ran 11 replays at once, six of them with a change switched off, and each with 18 phones on 4 cores. The throttled cores were the limit, and the slow phones' medians were 22 to 45 s. So the changes above the transport have no measured gain of their own.
+
 ## A fetch that is cut off
 
 Eight slow phones were stopped after 12 s, and then fetched again. The three with `--time-budget-s 12` continued exactly where they had ended, at 2,752 to 3,104 records. The five that were killed continued at 2,272 to 2,976,
@@ -84,5 +99,6 @@ The slowest fetches lose a packet of the handshake, or one packet twice at the e
 | `h2`; tokio; rustls; the relay's own code; the rest | 7%; 7%; 5%; 5%; 5% |
 | AES | 5% |
 
-P-384 was the default of `rcgen`, and the self-signed certificate now has P-256, whose signature takes 3.6% of a profile. That saves 11%. The rest is flat. Frames of six chunks towards the client would save about a tenth, by computation,
+P-384 was the default of `rcgen`, and the self-signed certificate now has P-256, whose signature takes 3.6% of a profile. That should save 11%. But three alternating runs on an idle machine (`--rates 200 1700`) gave 1.72 to 1.77 ms against 1.77 to 1.79 ms,
+with 1.05 to 1.14 ms for a server. Why the gain is only 1% there is not known, and the goal of 0.65 ms is missed. The rest is flat. Frames of six chunks towards the client would save about a tenth, by computation,
 but `h2` delivers only whole frames, so the last 192 records would be decrypted after the last byte. An Ed25519 certificate is cheaper still, but browsers refuse it.
