@@ -66,7 +66,9 @@ verifies the envelope meanwhile. A refusal is an acceptance without envelopes, s
 - At 32 kbit/s the download of a manifest missed its hedging delay in every sync, and never finished. The first guess was the upload's 13 kB, but the cause was the read, which a source's sync had mostly skipped before. On a slow link the read, the manifest and the upload now run in turn.
 - A first sync could not be deferred, and so opened its two connections at once, while later ones opened them in turn. Every sync now takes the same first step.
 - The audit first found "awaits a reply, or new" at an AUC of 0.62 to 0.66 in three runs of 1,000 pairs. Every time of a new profile's sync was longer, the servers' own included. Its 500 workers ran in step and loaded the
-  cluster in waves, and only the new profile had a client that was not yet warm. With a newly opened profile and a random start for both, it was 0.499. The two changes were not measured apart.
+  cluster in waves, and only the new profile had a client that was not yet warm. With a newly opened profile and a random start for both, it was 0.499 in 1,500 pairs. The two changes were not measured apart.
+- With 10,000 pairs it was 0.525 ± 0.011, a miss, at a load of 130 to 350 on 32 cores. The strongest feature is the start of the request for the terms: 94 ms after the read's for a first sync, and 83 ms for a later one.
+  A guess is that a first sync's dial check or commit contends for the profile. Another is that only a later sync can be deferred and repeated, which moves its samples to quieter moments. Neither was tested.
 - In one run no note was sent at all. The likely cause is a relay that deferred every second sync, so the audit now records the next one.
 
 ## What is not hidden
