@@ -40,8 +40,19 @@ impl KeyDirectory {
         self.search_signing_key(public_key)
     }
 
-    /// Stores the result of the reshare of `terms`. It replaces every other as the pending handover, and
-    /// overwrites none: a server that replays blocks meets earlier attempts again.
+    /// Stores the keys of an attempt that may never finish, so it prepares no handover. It overwrites
+    /// no other's: a server that replays blocks meets earlier attempts again.
+    pub fn save_attempt_keys(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> Result<(), Error> {
+        let _lock = self.acquire_lock()?;
+        self.store_attempt_keys(terms, roster, keys).map(drop)
+    }
+
+    /// Stores the result of the reshare of `terms`. It replaces every other as the pending handover.
     pub fn save_roster_keys(
         &self,
         terms: &Terms,
@@ -49,9 +60,7 @@ impl KeyDirectory {
         keys: &RosterKeys,
     ) -> Result<(), Error> {
         let _lock = self.acquire_lock()?;
-        let attempt = self.create_attempt(roster.version, roster.compute_digest())?;
-        attempt.store_terms(terms)?;
-        attempt.store_keys(roster, keys)?;
+        let attempt = self.store_attempt_keys(terms, roster, keys)?;
         for (_, other) in self.list_attempts(|version| version == roster.version)? {
             other.erase_consent()?;
         }
@@ -94,6 +103,18 @@ impl KeyDirectory {
             self.create_attempt(current.version, RETAINED_NAME)?.store_signing_key(&key)?;
         }
         Ok(Some(retained))
+    }
+
+    fn store_attempt_keys(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> Result<Attempt, Error> {
+        let attempt = self.create_attempt(roster.version, roster.compute_digest())?;
+        attempt.store_terms(terms)?;
+        attempt.store_keys(roster, keys)?;
+        Ok(attempt)
     }
 
     fn search_signing_key(

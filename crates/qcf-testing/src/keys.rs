@@ -106,7 +106,19 @@ impl KeySource for SimulatedKeys {
     }
 
     fn has_saved_keys(&self, roster: &Roster) -> anyhow::Result<bool> {
-        Ok(self.files.lock().reshared_keys.last().is_some_and(|(stored, _)| stored == roster))
+        let files = self.files.lock();
+        Ok(files.pending.as_ref().is_some_and(|pending| pending.roster == *roster)
+            && files.reshared_keys.iter().any(|(stored, _)| stored == roster))
+    }
+
+    fn save_attempt_keys(
+        &self,
+        _: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> anyhow::Result<()> {
+        self.files.lock().reshared_keys.push((roster.clone(), keys.clone()));
+        Ok(())
     }
 
     fn save_roster_keys(
@@ -115,9 +127,8 @@ impl KeySource for SimulatedKeys {
         roster: &Roster,
         keys: &RosterKeys,
     ) -> anyhow::Result<()> {
-        let mut files = self.files.lock();
-        files.reshared_keys.push((roster.clone(), keys.clone()));
-        files.pending = Some(PendingHandover { terms: *terms, roster: roster.clone() });
+        self.save_attempt_keys(terms, roster, keys)?;
+        self.files.lock().pending = Some(PendingHandover { terms: *terms, roster: roster.clone() });
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
 use qcf_protocol::{
     Checkpoint, Digest, Frontier, Head, LogId, Network, VerifyError,
     codec::{read_limited, read_list},
@@ -14,9 +15,10 @@ use qcf_store::Store;
 
 use super::{Control, Ledger, Mailbox, PeriodState};
 
-/// Holds the dealings and keys of the largest roster. With the next limit, it keeps a peer's summary
-/// from costing more to decode than an honest one.
-const MAX_CONTROL_SIZE: usize = 4 << 20;
+/// Holds the dealings of the largest reshare with proofs, beside the result of the previous one, a DKG and
+/// the revocations. The rest of a message holds the checkpoint. With the next limit, it keeps a peer's
+/// summary from costing more to decode than an honest one.
+pub(super) const MAX_CONTROL_SIZE: usize = MAX_PEER_MESSAGE_SIZE - (16 << 10);
 /// The periods with their manifests, the archives, and tables of envelopes: one for each unfinished
 /// batch at most, and a few recent ones.
 const MAX_TABLE_COUNT: usize = 512;

@@ -35,7 +35,7 @@ use std::{
 
 use anyhow::Context;
 use commonware_runtime::reschedule;
-pub use evidence::{Evidence, MAX_EVIDENCE_SIZE, Verdict, verify_evidence};
+pub use evidence::{Evidence, HopInput, MAX_EVIDENCE_SIZE, Verdict, verify_evidence};
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,

@@ -78,6 +78,27 @@ fn f_liars_do_not_stop_a_reshare_at_any_step() {
     }
 }
 
+/// With such statements, the liar could make `qcf change submit` wait for a roster that no block takes.
+#[test]
+fn no_member_signs_readiness_for_an_attempt_that_a_liar_leaves_unfinished() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        cluster.add_attack(0, WithheldSteps(is_confirmation));
+        start_reshare(cluster, (0..4).collect()).await;
+        let digest = cluster.clients.change.as_ref().unwrap().proposal.compute_digest();
+        let is_stalled =
+            |it: &Cluster| find_stage(it) == Some(ReshareStage::Confirming((1..4).collect()));
+        cluster.wait_until("the honest confirmations", 20_000, is_stalled).await;
+        while is_stalled(cluster) {
+            let statements = cluster.get_replica(3).unwrap().list_readiness(digest).await.unwrap();
+            assert!(statements.is_empty(), "{} statements", statements.len());
+            cluster.run_for(100).await;
+        }
+        wait_for_handover(cluster).await;
+        check_shares(cluster).await;
+    });
+}
+
 /// Two liars deal invalid evaluations to the absent server 6 alone, so only the proofs reveal them. Servers
 /// 5 and 6 still deal, and the other honest dealings wait until a block has taken a faulty one.
 #[test]

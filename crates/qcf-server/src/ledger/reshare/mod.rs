@@ -15,7 +15,8 @@ use qcf_crypto::{
 use qcf_protocol::{
     Change, ChangeError, Descriptor, Digest, Network, Roster, VerifyError,
     change::reshare::{ReshareReport, ReshareStage, SignedReshareStep},
-    error::require,
+    constants::{MAX_SERVER_COUNT, MIN_SERVER_COUNT},
+    error::{Field, require, require_range},
 };
 
 pub use self::{attempt::Attempt, proofs::ReshareContext};
@@ -88,6 +89,9 @@ impl Reshares {
         let expiry_ms = change.proposal.expiry_ms.ok_or(ChangeError::Legacy)?;
         let has_handover = change.handover.is_some();
         require(change.needs_reshare(), ChangeError::HandoverMismatch { has_handover })?;
+        // A voter applies the request before it verifies the approvals and the descriptors.
+        let member_count = change.proposal.descriptors.as_ref().map_or(0, Vec::len);
+        require_range(Field::ServerCount, member_count, MIN_SERVER_COUNT..=MAX_SERVER_COUNT)?;
         if let Some(pending_ms) = self.pending.as_ref().map(|pending| pending.get_terms().expiry_ms)
         {
             require(expiry_ms > pending_ms, ChangeError::ResharePending { expiry_ms: pending_ms })?;

@@ -1,16 +1,21 @@
 //! The rules, with steps that no honest server would post.
 
 use qcf_crypto::{multisig::SigningKey, threshold::MasterShare};
+use qcf_mixnet::KEY_COUNT;
 use qcf_protocol::{
     Handover, Proposal,
     change::reshare::{Announcement, ReshareStep, permits_proofs},
+    constants::MAX_SERVER_COUNT,
+    mixing::{Transaction, get_threshold},
+    registration::{MAX_REVOCATION_COUNT, RevocationEntry},
     testing::{START_MS, TestNetwork},
 };
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::*;
+use crate::ledger::{Executor, Ledger, summary::MAX_CONTROL_SIZE, to_record_key};
 
-/// A reshare of 4 servers to the same ones.
+/// A reshare to the same servers.
 struct Fixture {
     test: TestNetwork,
     reshares: Reshares,
@@ -21,7 +26,11 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let test = TestNetwork::new(4, 1, 1);
+        Self::with_servers(4)
+    }
+
+    fn with_servers(server_count: usize) -> Self {
+        let test = TestNetwork::new(server_count, 1, 1);
         let config = test.network.get_config();
         let proposal = Proposal {
             network_id: *test.network.get_id(),
@@ -120,6 +129,54 @@ fn dealings_have_proofs_between_rosters_of_up_to_51_servers() {
     }
 }
 
+/// A voter executes a block before it verifies the approvals, so a faulty leader chooses the servers.
+#[test]
+fn a_block_refuses_an_unapproved_request_for_too_many_servers() {
+    let Fixture { test, mut change, .. } = Fixture::new();
+    let stranger = &TestNetwork::new(4, 1, 2).network.get_config().roster.members[0].clone();
+    change.approvals.clear();
+    change.proposal.descriptors = Some(vec![stranger.descriptor.clone(); MAX_SERVER_COUNT + 1]);
+    let (genesis, transaction) =
+        (Ledger::create_genesis(&test.network), Transaction::Reshare(Box::new(change)));
+    let mut executor = Executor::new(&test.network, &genesis, 1, genesis.time_ms + 1).unwrap();
+    let key = to_record_key(&transaction.compute_id());
+    assert!(executor.add_transaction(&transaction, key, |_, _| None).is_err());
+}
+
+/// The state then has the dealings of one reshare, and the absent members' ciphertexts of the previous one.
+#[test]
+fn the_largest_reshare_with_proofs_fits_a_snapshot() {
+    let mut fixture = Fixture::with_servers(51);
+    let (network, current) = (fixture.test.network.clone(), fixture.get_roster().clone());
+    let quorum = current.get_quorum() as u16;
+    let add_steps = |fixture: &mut Fixture, step: ReshareStep| {
+        let signed = step.sign(Digest([0; 32]), 0, &fixture.test.servers[0].identity_key);
+        for server in 0..quorum {
+            let signed = SignedReshareStep { server, ..signed.clone() };
+            fixture.reshares.add_step(&network, fixture.time_ms, &signed);
+        }
+    };
+    let announcement = fixture.create_announcement(0);
+    add_steps(&mut fixture, ReshareStep::Announcement(announcement));
+    (0..2).for_each(|grace_count| fixture.advance_time(grace_count));
+    let dealing = fixture.create_dealing(0);
+    add_steps(&mut fixture, dealing);
+    let (pending, dealings_digest) =
+        (fixture.reshares.pending.clone(), fixture.get_attempt().hash_dealings());
+    let polynomial = current.polynomial.clone();
+    add_steps(&mut fixture, ReshareStep::Confirmation { dealings_digest, polynomial });
+    let Some(PendingReshare::Finished(result)) = fixture.reshares.pending else {
+        panic!("a quorum has confirmed")
+    };
+    assert!(result.reshare.has_proofs);
+    let reshares_size = borsh::object_length(&Reshares { pending, applied: Some(result) }).unwrap();
+    let dkg_size = get_threshold(51) * (get_threshold(51) + 51 + 3) * KEY_COUNT * 32;
+    let revocations_size = MAX_REVOCATION_COUNT * size_of::<RevocationEntry>();
+    // The last term holds the mixing keys, the batches and a pending handover.
+    let size = reshares_size + dkg_size + revocations_size + (128 << 10);
+    assert!(size <= MAX_CONTROL_SIZE, "{size} bytes, of which the reshares have {reshares_size}");
+}
+
 #[test]
 fn only_an_approved_proposal_that_expires_later_replaces_the_pending_one() {
     let Fixture { test, mut reshares, mut change, .. } = Fixture::new();
@@ -131,6 +188,26 @@ fn only_an_approved_proposal_that_expires_later_replaces_the_pending_one() {
     assert!(change.verify_authorization(&test.network).is_err());
     reshares.advance_time(&test.network, expiry_ms + 1);
     assert!(reshares.is_empty());
+}
+
+/// An endorsed roster needs no reshare in the ledger, so only these signatures protect it.
+#[test]
+fn an_endorsed_roster_needs_the_signature_of_every_member() {
+    let Fixture { test, reshares, mut change, .. } = Fixture::new();
+    let roster = Roster { version: 1, ..test.network.get_config().roster.clone() };
+    change.add_handover(roster, &test.servers);
+    assert_eq!(reshares.check_handover(&change), Ok(()));
+    assert_eq!(change.verify_authorization(&test.network), Ok(()));
+    let forgeries: [fn(&mut Handover); 3] = [
+        |handover| handover.endorsements.swap(0, 1),
+        |handover| handover.endorsements.truncate(3),
+        |handover| handover.roster.polynomial.swap(1, 2),
+    ];
+    for forge_handover in forgeries {
+        let mut forged = change.clone();
+        forge_handover(forged.handover.as_mut().unwrap());
+        assert!(forged.verify_authorization(&test.network).is_err());
+    }
 }
 
 #[test]

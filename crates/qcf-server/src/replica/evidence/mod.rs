@@ -134,6 +134,12 @@ impl Evidence {
                 let batch = statement.hop.batch.create_context(network, statement.key_number);
                 let input = match input {
                     HopInput::First { envelope_rows, cover_count } => {
+                        // Deriving the cover is costly, so the file's size must bound it.
+                        let row_count = output.get_row_count();
+                        ensure!(
+                            *cover_count as usize <= row_count,
+                            "cover_count is {cover_count}, and the hop has {row_count} rows"
+                        );
                         DecodedRows::create_first_input(&batch, envelope_rows, *cover_count)?
                     }
                     HopInput::Output(rows) => rows.decode()?,

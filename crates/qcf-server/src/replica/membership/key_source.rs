@@ -45,6 +45,14 @@ pub trait KeySource: Send + Sync + 'static {
 
     fn has_saved_keys(&self, roster: &Roster) -> anyhow::Result<bool>;
 
+    /// Stores the keys of an attempt that may never finish.
+    fn save_attempt_keys(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> anyhow::Result<()>;
+
     /// Stores the result of a reshare, which [`Self::refresh_handover`] then returns while it is pending.
     fn save_roster_keys(
         &self,
@@ -125,6 +133,15 @@ impl KeySource for KeyDirectory {
 
     fn has_saved_keys(&self, roster: &Roster) -> anyhow::Result<bool> {
         Ok(Self::has_saved_keys(self, roster)?)
+    }
+
+    fn save_attempt_keys(
+        &self,
+        terms: &Terms,
+        roster: &Roster,
+        keys: &RosterKeys,
+    ) -> anyhow::Result<()> {
+        Ok(Self::save_attempt_keys(self, terms, roster, keys)?)
     }
 
     fn save_roster_keys(

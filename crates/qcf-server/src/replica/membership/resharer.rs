@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
-use qcf_ceremony::{RosterKeys, Terms};
+use qcf_ceremony::RosterKeys;
 use qcf_consensus::{PeerKey, Runtime};
 use qcf_crypto::{
     reshare::{Dealing, DealingVerifier, Reshare},
@@ -136,25 +136,26 @@ impl Resharer {
     /// Returns whether this server has its keys of the roster of `result`.
     fn open_result(&self, result: &ReshareResult) -> anyhow::Result<bool> {
         let ReshareResult { terms, roster, reshare, dealings, .. } = result;
-        let dealings = Vec::from_iter(dealings.iter().map(|(dealer, dealing)| (*dealer, dealing)));
-        self.open_share(terms, roster, reshare, &dealings)
-    }
-
-    /// Stores this server's keys of `roster`. Returns whether it has them.
-    fn open_share(
-        &self,
-        terms: &Terms,
-        roster: &Roster,
-        reshare: &Reshare,
-        dealings: &[(u16, &Dealing)],
-    ) -> anyhow::Result<bool> {
-        let Some(index) = roster.find_index(&self.identity_key) else { return Ok(false) };
         if self.keys.has_saved_keys(roster)? {
             return Ok(true);
         }
-        // An earlier attempt has become the pending handover while this server replayed blocks.
+        let dealings = Vec::from_iter(dealings.iter().map(|(dealer, dealing)| (*dealer, dealing)));
+        let Some(keys) = self.open_keys(roster, reshare, &dealings)? else { return Ok(false) };
+        self.keys.save_roster_keys(terms, roster, &keys)?;
+        tracing::info!(roster.version, "stored a new share of the master key");
+        Ok(true)
+    }
+
+    /// Returns this server's keys of `roster`: those that it has confirmed, or those that `dealings` yield.
+    fn open_keys(
+        &self,
+        roster: &Roster,
+        reshare: &Reshare,
+        dealings: &[(u16, &Dealing)],
+    ) -> anyhow::Result<Option<RosterKeys>> {
+        let Some(index) = roster.find_index(&self.identity_key) else { return Ok(None) };
         if let Some(keys) = self.keys.load_roster_keys(roster)? {
-            return self.keys.save_roster_keys(terms, roster, &keys).map(|()| true);
+            return Ok(Some(keys));
         }
         let signing_key =
             self.keys.find_signing_key(&roster.members[usize::from(index)].signing_key)?;
@@ -162,16 +163,10 @@ impl Resharer {
             let share = reshare.open_share(index, &signing_key, dealings).ok()?;
             Some(RosterKeys { signing_key, share })
         });
-        match &keys {
-            Some(keys) => {
-                self.keys.save_roster_keys(terms, roster, keys)?;
-                tracing::info!(roster.version, "stored a new share of the master key");
-            }
-            None => {
-                tracing::warn!(roster.version, "no share opens: a key is lost, or a dealer lies")
-            }
+        if keys.is_none() {
+            tracing::warn!(roster.version, "no share opens: a key is lost, or a dealer lies");
         }
-        Ok(keys.is_some())
+        Ok(keys)
     }
 
     fn create_announcement(
@@ -276,7 +271,8 @@ impl Resharer {
         let dealings = attempt.list_dealings(current);
         let roster =
             attempt.create_roster(current, attempt.reshare.combine_commitments(&dealings)?);
-        if self.open_share(&attempt.request.terms, &roster, &attempt.reshare, &dealings)? {
+        if let Some(keys) = self.open_keys(&roster, &attempt.reshare, &dealings)? {
+            self.keys.save_attempt_keys(&attempt.request.terms, &roster, &keys)?;
             let polynomial = roster.polynomial;
             self.add_step(own, index, ReshareStep::Confirmation { dealings_digest, polynomial })?;
         }

@@ -203,6 +203,10 @@ impl KeySource for FixedKeys {
         unreachable!("no reshare is pending")
     }
 
+    fn save_attempt_keys(&self, _: &Terms, _: &Roster, _: &RosterKeys) -> anyhow::Result<()> {
+        unreachable!("no reshare is pending")
+    }
+
     fn save_roster_keys(&self, _: &Terms, _: &Roster, _: &RosterKeys) -> anyhow::Result<()> {
         unreachable!("no reshare is pending")
     }

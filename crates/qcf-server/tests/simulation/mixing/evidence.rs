@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 
 use qcf_consensus::votes::DoubleVote;
-use qcf_protocol::{Digest, ServerIndex, VoteSubject, mixing::ProofKind, testing::TestNetwork};
+use qcf_protocol::{
+    CompactTransition, Digest, ServerIndex, VoteSubject, codec, mixing::ProofKind,
+    testing::TestNetwork,
+};
 use qcf_server::{
     MixingFault,
     replica::{
-        Evidence,
+        Evidence, HopInput, MAX_EVIDENCE_SIZE,
         messages::{QueryResponse, RecoveryMessage, encode_message},
         verify_evidence,
     },
@@ -39,6 +42,31 @@ fn the_signer_of_each_kind_of_invalid_proof_is_reported() {
             check_evidence(cluster, (2, kind));
         });
     }
+}
+
+/// A liar accuses itself with a small file. `qcf status` would derive every row of its cover.
+#[test]
+fn evidence_with_more_cover_than_its_hop_has_rows_is_refused() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.add_attack(2, MixingFault::InvalidHop);
+        start_batches(cluster, 12).await;
+        cluster.wait_for_deliveries(60_000).await;
+        let (file, network) = (read_evidence(cluster, (2, ProofKind::Hop)), &cluster.keys.network);
+        let content = file.strip_prefix(b"qcf-evidence-1\n").unwrap();
+        let (_, _, mut evidence): (Digest, Vec<CompactTransition>, Evidence) =
+            codec::decode(content, MAX_EVIDENCE_SIZE).unwrap();
+        let Evidence::Hop { hop, input, output, .. } = &mut evidence else {
+            panic!("the evidence is of another kind")
+        };
+        let (mut statement, cover_count) = (hop.statement, output.get_row_count() as u32 + 1);
+        let batch = statement.hop.batch.create_context(network, statement.key_number);
+        statement.input_digest = batch.compute_input_digest(&[], cover_count);
+        *hop = statement.sign_as_author(network, &cluster.keys.servers[2].signing_key);
+        *input = HopInput::First { envelope_rows: Vec::new(), cover_count };
+        let result = verify_evidence(network, &evidence.encode(network));
+        let message = result.map(|verdict| verdict.server).unwrap_err().to_string();
+        assert!(message.contains("cover_count"), "{message}");
+    });
 }
 
 #[test]
@@ -135,16 +163,7 @@ pub async fn start_batches(cluster: &mut Cluster, count: u64) {
 /// Checks that an honest member has a file that proves `fault` with the founding network file, and that
 /// a flipped bit makes it prove nothing.
 pub fn check_evidence(cluster: &Cluster, fault: (ServerIndex, ProofKind)) {
-    let read_file = |server| {
-        let (replica, mut file) = (cluster.get_replica(server)?, Vec::new());
-        while let (part, size) = replica.read_evidence(fault, file.len() as u64)?
-            && (file.len() as u64) < size
-        {
-            file.extend(part);
-        }
-        Some(file)
-    };
-    let file = cluster.list_honest_members().into_iter().find_map(read_file).expect("a file");
+    let file = read_evidence(cluster, fault);
     let verify = |bytes: &[u8]| {
         verify_evidence(&cluster.keys.network, bytes).map(|verdict| (verdict.server, verdict.kind))
     };
@@ -154,6 +173,19 @@ pub fn check_evidence(cluster: &Cluster, fault: (ServerIndex, ProofKind)) {
         damaged[offset] ^= 1;
         assert!(verify(&damaged).is_err(), "offset {offset} of {}", file.len());
     }
+}
+
+fn read_evidence(cluster: &Cluster, fault: (ServerIndex, ProofKind)) -> Vec<u8> {
+    let read_file = |server| {
+        let (replica, mut file) = (cluster.get_replica(server)?, Vec::new());
+        while let (part, size) = replica.read_evidence(fault, file.len() as u64)?
+            && (file.len() as u64) < size
+        {
+            file.extend(part);
+        }
+        Some(file)
+    };
+    cluster.list_honest_members().into_iter().find_map(read_file).expect("a file")
 }
 
 /// Returns what any honest member reports.
