@@ -19,12 +19,15 @@ use qcf_protocol::{
 const DIFFICULTY: u32 = 32;
 const LISTED: &str = "ada@news.example";
 const UNLISTED: &str = "bo@other.example";
+const DESK: &str = "tips@other.example";
+const DESK_AT_LISTED_DOMAIN: &str = "tips@news.example";
 
 fn create_network() -> TestNetwork {
     let mut parameters = Parameters::new(2);
     parameters.record_difficulty = DIFFICULTY;
     parameters.dkim_domains.insert("news.example".into());
-    parameters.layouts[0].desks.insert(Address::parse("tips@other.example").unwrap());
+    let desks = [DESK, DESK_AT_LISTED_DOMAIN].map(|address| Address::parse(address).unwrap());
+    parameters.layouts[0].desks.extend(desks);
     let schedule = Schedule { start_ms: START_MS, period_ms: DEFAULT_PERIOD_MS };
     TestNetwork::with_parameters(4, parameters, schedule, 1)
 }
@@ -148,18 +151,20 @@ fn list_takes_one_claim_for_each_generation_and_never_repeats_a_generation() {
 }
 
 #[test]
-fn price_rises_for_unlisted_addresses_and_half_of_the_list_stays_for_listed_ones() {
+fn price_rises_for_all_but_desks_and_half_of_the_list_stays_for_listed_addresses() {
     let test = create_network();
-    for (count, unlisted_price, listed_price) in [
-        (0, Some(2), Some(2)),
-        (512, Some(4), Some(2)),
-        (4095, Some(256), Some(2)),
-        (4096, None, Some(2)),
-        (MAX_REVOCATION_COUNT, None, None),
+    for (count, unlisted_price, domain_price, desk_price) in [
+        (0, Some(2), Some(2), Some(2)),
+        (512, Some(4), Some(4), Some(2)),
+        (4095, Some(256), Some(256), Some(2)),
+        (4096, None, Some(256), Some(2)),
+        (MAX_REVOCATION_COUNT - 1, None, Some(256), Some(2)),
+        (MAX_REVOCATION_COUNT, None, None, None),
     ] {
-        let prices = [UNLISTED, LISTED, "tips@other.example"]
+        let prices = [UNLISTED, LISTED, DESK, DESK_AT_LISTED_DOMAIN]
             .map(|address| compute_price(&test.network, &create_list(count), address));
-        assert_eq!(prices, [unlisted_price, listed_price, listed_price], "{count} entries");
+        let expected = [unlisted_price, domain_price, desk_price, desk_price];
+        assert_eq!(prices, expected, "{count} entries");
     }
     assert_eq!(encode(&create_list(MAX_REVOCATION_COUNT)).len(), 8 + 160 * 1024);
     let result = apply_claim(&test, &mut create_list(512), &create_claim(UNLISTED, 1, None));
@@ -167,11 +172,11 @@ fn price_rises_for_unlisted_addresses_and_half_of_the_list_stays_for_listed_ones
 
     let (list, mut generation) = (&mut create_list(4096), None);
     for seed in 0..8 {
-        let claim = create_claim(LISTED, seed, generation);
+        let claim = create_claim(DESK, seed, generation);
         apply_claim(&test, list, &claim).unwrap();
         generation = claim.get_key_generation();
     }
-    assert_eq!(compute_price(&test.network, list, LISTED), None);
+    assert_eq!(compute_price(&test.network, list, DESK), None);
 }
 
 #[test]

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, ibe::IdentityKey};
 use qcf_protocol::{
-    Address, Network,
+    Address, Digest, Network,
     archive::{is_archive, is_deleted},
-    registration::{Generation, OwnershipCertificate},
+    registration::{Claim, Generation, OwnershipCertificate},
 };
 use zeroize::ZeroizeOnDrop;
 
@@ -15,6 +15,7 @@ use super::{
     Device, Entry, Mailbox, Profile, ProfileError, ProfileErrorKind, StorageResult, Subscription,
     Transaction,
 };
+use super::{WarningCause, devices::compute_device_id};
 use crate::{Error, InputError};
 
 /// The result of one registration.
@@ -48,7 +49,12 @@ pub(crate) struct Identity {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct GenerationKeys(Vec<(u32, Generation, Secret<96>)>);
 
-/// A device key that this profile created. Each registration has a new one.
+/// The device id of a registration that this profile has started. Whoever has copied the profile can
+/// register with its device key again, so that key does not identify it.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct OwnClaim(Digest);
+
+/// A device key from an earlier release or from [`Profile::add_device_key`], whose claim is unknown.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OwnDevice(ed25519::PublicKey);
 
@@ -67,6 +73,15 @@ impl Entry for GenerationKeys {
     type Key = ();
 
     fn get_key(&self) {}
+}
+
+impl Entry for OwnClaim {
+    const TABLE: &'static str = "own_claim";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.0
+    }
 }
 
 impl Entry for OwnDevice {
@@ -136,9 +151,10 @@ impl Profile {
         self.read(|transaction| transaction.list_generation_keys())
     }
 
-    /// Marks a device key as this profile's, so that its notice raises no warning.
+    /// Marks a device key as this profile's, so that its notice raises no warning. Once the address has
+    /// revoked devices, only [`Self::store_credential`] does that.
     pub fn add_device_key(&self, key: ed25519::PublicKey) -> Result<(), ProfileError> {
-        self.write(|transaction| transaction.add_device_key(key))
+        self.write(|transaction| transaction.put(&OwnDevice(key)))
     }
 
     /// Stores a registration on `network`. Keys, cursors and messages of earlier registrations
@@ -182,9 +198,11 @@ impl Profile {
                     }
                 });
             // The new keys may open periods that the last download left out.
+            let open_periods = credential.keys.range(subscription.first_open_period..);
+            let open_periods = Vec::from_iter(open_periods.map(|(period, _)| *period));
             transaction.put(&Subscription { due_time_ms: None, ..subscription })?;
-            transaction.put(&OwnDevice(credential.device_key.get_public_key()))?;
             let claim = credential.certificate.get_claim(&credential.address);
+            transaction.add_own_claim(&claim)?;
             let device = Device::from_own_claim(network, &claim, device_name.unwrap_or_default());
             transaction.store_own_device(&device)?;
             transaction.store_device_generation(device.label.id, claim.get_key_generation())?;
@@ -201,7 +219,11 @@ impl Profile {
                 keys,
             })?;
             transaction.update_desk_subscriptions(&transaction.extend_network(network)?)?;
-            transaction.summarize_revocations(network, &transaction.get_revocations()?)?;
+            let revocations = transaction.get_revocations()?;
+            transaction.summarize_revocations(network, &revocations)?;
+            let omitted_keys =
+                revocations.list_omitted_keys(network, &claim.address, &open_periods);
+            transaction.add_missing_key_warnings(network, omitted_keys)?;
             Ok(true)
         })?;
         if is_stored { Ok(()) } else { Err(InputError::OtherAddress.into()) }
@@ -209,12 +231,28 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    pub(crate) fn add_device_key(&self, key: ed25519::PublicKey) -> StorageResult<()> {
-        self.put(&OwnDevice(key))
+    pub(crate) fn add_own_claim(&self, claim: &Claim) -> StorageResult<()> {
+        self.put(&OwnClaim(compute_device_id(claim)))
     }
 
-    pub(crate) fn is_own_device(&self, key: &ed25519::PublicKey) -> StorageResult<bool> {
-        Ok(self.get::<OwnDevice>(key)?.is_some())
+    pub(crate) fn is_own_claim(&self, claim: &Claim) -> StorageResult<bool> {
+        Ok(self.get::<OwnClaim>(&compute_device_id(claim))?.is_some()
+            || (claim.get_key_generation().is_none()
+                && self.get::<OwnDevice>(&claim.device_key)?.is_some()))
+    }
+
+    /// Stores a warning for the period of each of `omitted_keys` that no earlier registration has yielded.
+    fn add_missing_key_warnings(
+        &self,
+        network: &Network,
+        mut omitted_keys: Vec<(u32, Generation)>,
+    ) -> StorageResult<()> {
+        let GenerationKeys(keys) = self.get(&())?.unwrap_or_default();
+        omitted_keys.retain(|omitted| !keys.iter().any(|key| (key.0, key.1) == *omitted));
+        omitted_keys.into_iter().try_for_each(|(period, _)| {
+            let cause = WarningCause::MissingKey;
+            self.add_warning(Mailbox::Own, cause, period..period + 1, network.get_schedule())
+        })
     }
 
     pub(crate) fn list_generation_keys(

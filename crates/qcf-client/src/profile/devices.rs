@@ -1,7 +1,7 @@
 //! The devices that hold keys of the profile's address.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::{ed25519, hash::hash_labeled};
+use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
     Digest, LogId, Network,
     registration::{Claim, FUTURE_PERIOD_COUNT},
@@ -79,11 +79,7 @@ impl DeviceLabel {
     pub(crate) fn new(network: &Network, claim: &Claim, name: &str) -> Self {
         let keys_end_ms =
             network.get_schedule().get_period_end_ms(*claim.get_periods(network).end());
-        Self {
-            id: compute_device_id(&claim.device_key, claim.time_s),
-            name: name.to_owned(),
-            keys_end_ms: Some(keys_end_ms),
-        }
+        Self { id: compute_device_id(claim), name: name.to_owned(), keys_end_ms: Some(keys_end_ms) }
     }
 
     /// Returns the label of a registration that an earlier release has stored.
@@ -320,10 +316,10 @@ impl Transaction<'_> {
 
     /// Returns the profile's latest registration.
     fn get_latest_device(&self) -> StorageResult<Option<Device>> {
-        let Some(Identity { certificate, last_period, .. }) = self.get(&())? else {
+        let Some(Identity { address, certificate, last_period, .. }) = self.get(&())? else {
             return Ok(None);
         };
-        let id = compute_device_id(&certificate.device_key, certificate.time_s);
+        let id = compute_device_id(&certificate.get_claim(&address));
         // An earlier release stored no row for its own registration.
         Ok(Some(self.get(&id)?.unwrap_or(Device {
             label: DeviceLabel::from_id(id),
@@ -342,7 +338,12 @@ impl Transaction<'_> {
     }
 }
 
-/// No server requires a new `device_key`, so only `time_s` tells two registrations of one key apart.
-fn compute_device_id(device_key: &ed25519::PublicKey, time_s: u32) -> Digest {
-    hash_labeled("qcf-v1-device-id", &(device_key, time_s))
+/// No server requires a new device key, so the time and the generation tell two registrations of one key
+/// apart.
+pub(super) fn compute_device_id(claim: &Claim) -> Digest {
+    let Claim { device_key, time_s, .. } = claim;
+    match claim.get_key_generation() {
+        Some(generation) => hash_labeled("qcf-v3-device-id", &(device_key, time_s, generation)),
+        None => hash_labeled("qcf-v1-device-id", &(device_key, time_s)),
+    }
 }

@@ -264,7 +264,7 @@ impl Transaction<'_> {
                 let claim = ownership.get_claim();
                 let (first_period, last_period) =
                     (claim.get_first_key_period(network), *ownership.get_periods().end());
-                let is_own_device = self.is_own_device(&claim.device_key)?;
+                let is_own_device = self.is_own_claim(claim)?;
                 let label = DeviceLabel::new(network, claim, ownership.get_device_name().as_str());
                 if self.is_earlier_owner(&ownership, network)? {
                     return Ok(None);

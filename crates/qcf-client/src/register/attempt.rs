@@ -216,7 +216,7 @@ impl Attempt {
             {
                 return Ok(stored);
             }
-            transaction.add_device_key(self.claim.device_key)?;
+            transaction.add_own_claim(&self.claim)?;
             self.write_rows(transaction).map(|()| self)
         };
         profile.run_blocking(|profile| profile.write(swap_rows)).await

@@ -23,7 +23,8 @@ const MAX_UNLISTED_COUNT: usize = MAX_REVOCATION_COUNT / 2;
 const MAX_LISTED_ENTRY_COUNT: usize = 8;
 /// The price of an entry in a short list, in requests.
 const BASE_PRICE: u32 = 2;
-/// The price for an unlisted address doubles with this many entries, up to 256 requests.
+/// The price doubles with this many entries, up to 256 requests. Only desks are exempt, since one account
+/// at a listed domain can have any number of aliases.
 const DOUBLING_ENTRY_COUNT: usize = 512;
 
 /// Stands for an address in a block. It tests a guess, and holds no address.
@@ -45,6 +46,7 @@ pub struct Revocation {
     pub work: Work,
 }
 
+#[derive(Clone, Copy)]
 enum Listing<'a> {
     Domain(&'a str),
     Desk(&'a Address),
@@ -85,9 +87,10 @@ impl AddressDigests {
     }
 
     /// Returns an index of the domain or the address among the domains for one-email proofs, which the
-    /// desks of each layout follow.
+    /// desks of each layout follow. A desk's own index has the lower price.
     pub fn find_listing_index(&self, network: &Network) -> Option<u32> {
-        list_listings(network).position(|it| self.has_listing(network, it)).map(|it| it as u32)
+        let listings = (0..).zip(list_listings(network));
+        listings.filter(|(_, it)| self.has_listing(network, *it)).last().map(|(index, _)| index)
     }
 
     fn has_listing(&self, network: &Network, listing: Listing) -> bool {
@@ -139,11 +142,15 @@ impl RevocationList {
     ) -> Result<u32, RevocationError> {
         let entry_count = self.get_entries().len();
         let listing = listing_index.and_then(|index| list_listings(network).nth(index as usize));
-        let is_listed = listing.is_some_and(|it| digests.has_listing(network, it))
-            && self.list_generations(&digests.address).count() < MAX_LISTED_ENTRY_COUNT;
-        let (max_count, doubling_count) = match is_listed {
-            true => (MAX_REVOCATION_COUNT, 0),
-            false => (MAX_UNLISTED_COUNT, entry_count / DOUBLING_ENTRY_COUNT),
+        let listing = listing.filter(|it| {
+            digests.has_listing(network, *it)
+                && self.list_generations(&digests.address).count() < MAX_LISTED_ENTRY_COUNT
+        });
+        let doubling_count = entry_count.min(MAX_UNLISTED_COUNT - 1) / DOUBLING_ENTRY_COUNT;
+        let (max_count, doubling_count) = match listing {
+            Some(Listing::Desk(_)) => (MAX_REVOCATION_COUNT, 0),
+            Some(Listing::Domain(_)) => (MAX_REVOCATION_COUNT, doubling_count),
+            None => (MAX_UNLISTED_COUNT, doubling_count),
         };
         let record_difficulty = network.get_config().parameters.record_difficulty;
         (entry_count < max_count)

@@ -10,7 +10,8 @@ use qcf_crypto::{Digest, hash::hash_labeled};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Claim, Generation, MAX_HISTORY_LENGTH, MAX_REVOCATION_COUNT, revocation::hash_address,
+    Claim, Generation, MAX_HISTORY_LENGTH, MAX_REVOCATION_COUNT, list_generation_keys,
+    revocation::hash_address,
 };
 use crate::{
     Address, Header, Network, Schedule, VerifyError,
@@ -100,6 +101,21 @@ impl RevocationList {
     pub fn list_history(&self, network: &Network, address: &Address) -> Vec<Generation> {
         let mut history = Vec::from_iter(self.list_generations(&hash_address(network, address)));
         history.split_off(history.len().saturating_sub(MAX_HISTORY_LENGTH))
+    }
+
+    /// Returns the keys of `periods` that can open a record to `address`, and whose generations precede
+    /// [`Self::list_history`].
+    pub fn list_omitted_keys(
+        &self,
+        network: &Network,
+        address: &Address,
+        periods: &[u32],
+    ) -> Vec<(u32, Generation)> {
+        let generations = Vec::from_iter(self.list_generations(&hash_address(network, address)));
+        let history = self.list_history(network, address);
+        let mut keys = list_generation_keys(network.get_schedule(), periods, &generations);
+        keys.retain(|(_, generation)| !history.contains(generation));
+        keys
     }
 
     /// Returns whether servers take the steps of `claim`: it names the current generation of its address,

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use qcf_client::{
-    Credential, Error, Freshness, InputError, KeyStatus, Keyring, Message, Note,
+    Credential, Error, Freshness, InputError, KeyStatus, Keyring, Message, Note, WarningCause,
     register::{FixedCodes, MaildirCodes, Proof, RegisterError, RegisterOptions, Registered},
 };
 use qcf_crypto::{ed25519::SigningKey, multisig, work::Work};
@@ -12,8 +12,9 @@ use qcf_protocol::{
     constants::DEFAULT_PERIOD_MS,
     mixing::{MixingResponse, Transaction},
     registration::{
-        AddressDigests, Claim, ClaimScope, Refusal, RegistrationRequest, RegistrationResponse,
-        Revocation, RevocationList, Step, to_seconds,
+        AddressDigests, Claim, ClaimScope, MAX_HISTORY_LENGTH, Notice, OwnershipCertificate,
+        Refusal, RegistrationRequest, RegistrationResponse, Revocation, RevocationList, Step,
+        to_seconds,
     },
 };
 use qcf_store::fault_injection::PowerLoss;
@@ -145,26 +146,107 @@ fn get_revocations(cluster: &Cluster) -> RevocationList {
     cluster.get_honest_tip().get_revocations()
 }
 
-/// Returns the revocation of `address` that the first `signer_count` servers sign.
-fn create_revocation(cluster: &Cluster, address: &Address, signer_count: usize) -> Revocation {
-    let claim = Claim {
-        address: address.clone(),
-        device_key: SigningKey::from_bytes(&[1; 32]).get_public_key(),
-        time_s: to_seconds(cluster.get_time_ms()),
-        scope: ClaimScope { extended_period: None, generation: None, is_revoking: true },
-    };
+/// Returns the sum of the tokens of the first `signer_count` servers.
+fn certify_claim(cluster: &Cluster, claim: &Claim, signer_count: usize) -> OwnershipCertificate {
     let message = claim.encode_token_message(&cluster.network);
     let signers = &cluster.keys.servers[..signer_count];
     let tokens = Vec::from_iter(signers.iter().map(|it| it.signing_key.sign(&message)));
-    let mut certificate = cluster.keys.certify_claim(&claim, &message);
+    let mut certificate = cluster.keys.certify_claim(claim, &message);
     certificate.signature = multisig::aggregate(&tokens).unwrap();
     certificate.signers = Signers::from_iter(0..signer_count as u16);
+    certificate
+}
+
+/// Returns the revocation of `address` that the first `signer_count` servers sign.
+fn create_revocation(cluster: &Cluster, address: &Address, signer_count: usize) -> Revocation {
+    let list = get_revocations(cluster);
+    let generation = list.get_generation(&cluster.network, address);
+    let claim = Claim {
+        address: address.clone(),
+        device_key: SigningKey::from_bytes(&[list.get_count() as u8 + 1; 32]).get_public_key(),
+        time_s: to_seconds(cluster.get_time_ms()),
+        scope: ClaimScope { extended_period: None, generation, is_revoking: true },
+    };
+    let certificate = certify_claim(cluster, &claim, signer_count);
     let digests = AddressDigests::new(&cluster.network, address);
     let mut revocation =
         Revocation { digests, listing_index: None, certificate, difficulty: 8, work: Work([0; 4]) };
     let challenge = revocation.compute_work_challenge(&cluster.network);
     revocation.work = Work::solve(&challenge, 8, || std::ops::ControlFlow::Continue(())).unwrap();
     revocation
+}
+
+/// Posts the notice of a registration under the current generation, by a client that chooses its own
+/// `device_key` and `time_s`.
+async fn post_notice(cluster: &mut Cluster, device_key: &SigningKey, time_s: u32) {
+    let (address, network) = (get_address(), &cluster.network);
+    let generation = get_revocations(cluster).get_generation(network, &address);
+    let scope = ClaimScope { generation, ..ClaimScope::default() };
+    let claim = Claim { address, device_key: device_key.get_public_key(), time_s, scope };
+    let certificate = certify_claim(cluster, &claim, 3);
+    let terms = network.get_work_terms_at(cluster.get_time_ms()).unwrap();
+    let notice = Notice::new(certificate, device_key, Default::default(), [7; 32]);
+    let [submission, _] = notice.create_submissions(network, &claim.address, &terms);
+    let (submission, user) = (cluster.add_work(submission), cluster.create_user());
+    let operation = user.get_core().start_operation();
+    let outcome = cluster.run_client(TIMEOUT_MS, operation.submit(&submission)).await;
+    assert!(matches!(outcome, qcf_client::Outcome::Saved(_)), "{outcome:?}");
+}
+
+#[test]
+fn a_device_that_repeats_its_key_and_time_under_the_new_generation_is_not_listed_as_revoked() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let (thief_key, owner) = (SigningKey::from_bytes(&[9; 32]), cluster.create_user());
+        cluster.get_send_terms().await;
+        // A claim may be dated this far ahead, and so after that of the revocation.
+        let time_s = to_seconds(cluster.get_time_ms()) + 60;
+        post_notice(cluster, &thief_key, time_s).await;
+        let generation = revoke_others(cluster, &owner).await.certificate.get_key_generation();
+        assert!(generation.unwrap().time_s <= time_s);
+        post_notice(cluster, &thief_key, time_s).await;
+        cluster.fetch_inbox(&owner).await;
+        let devices = owner.get_profile().list_devices().unwrap();
+        assert_eq!(devices.iter().filter(|device| device.is_revoked).count(), 1);
+        assert_eq!(owner.get_profile().list_foreign_registrations().unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_registration_with_a_stolen_device_key_is_foreign_to_the_profile_that_made_the_key() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let (owner, stolen_keys) = register_device(cluster).await;
+        revoke_others(cluster, &owner).await;
+        let time_s = to_seconds(cluster.get_time_ms());
+        post_notice(cluster, &stolen_keys.device_key, time_s).await;
+        cluster.fetch_inbox(&owner).await;
+        assert_eq!(owner.get_profile().list_foreign_registrations().unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_registration_that_lacks_the_key_of_an_early_generation_has_a_warning() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let sender = cluster.create_user();
+        cluster.get_send_terms().await;
+        for count in 1..=MAX_HISTORY_LENGTH as u32 + 1 {
+            let revocation = create_revocation(cluster, &get_address(), 3);
+            cluster.gossip_transaction(0, Transaction::Revocation(Box::new(revocation)));
+            let is_applied = |it: &Cluster| get_revocations(it).get_count() == count;
+            cluster.wait_until("a block has the revocation", 30_000, is_applied).await;
+            if count == 1 {
+                expect_receipt(&send_note(cluster, &sender, "first").await);
+            } else if count == MAX_HISTORY_LENGTH as u32 {
+                let (owner, _) = register_device(cluster).await;
+                assert_eq!(fetch_notes(cluster, &owner).await, ["first"]);
+                assert!(owner.get_profile().get_completeness().unwrap().is_complete());
+            }
+        }
+        let (owner, _) = register_device(cluster).await;
+        assert_eq!(fetch_notes(cluster, &owner).await, [""; 0]);
+        let warnings = owner.get_profile().get_completeness().unwrap().warnings;
+        let causes = Vec::from_iter(warnings.into_iter().map(|it| (it.cause, it.periods)));
+        assert_eq!(causes, [(WarningCause::MissingKey, 0..1)]);
+    });
 }
 
 #[test]
