@@ -61,7 +61,11 @@ def check_notices(history: History, verdict: Verdict) -> None:
         ]
         # A device that may be revoked needs no warning.
         revocation_s = max(
-            (x.end_s for x in history.revocations if x.arguments[0] == address),
+            (
+                x.end_s
+                for x in history.revocations
+                if x.arguments[0] == address and x.start_s < inbox.end_s
+            ),
             default=0,
         )
         foreign_count = sum(

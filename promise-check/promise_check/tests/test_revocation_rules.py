@@ -44,3 +44,9 @@ class RevocationTest(EditedRecordTest):
         for message in self.find_named_request("seized-0-0-laptop"):
             message["sender"], message["revoked_sender"] = None, message["sender"]
         self.assert_failure("revoked_names", "nobody has revoked it")
+
+    def test_missing_warning_before_a_revocation(self) -> None:
+        self.assertEqual(self.judge_rule("notices").verdicts["notices"].status, "holds")
+        for message in self.list_commands("inbox", PHONE)[0].output["messages"]:
+            message["warning"] = None
+        self.assert_failure("notices", "0 warnings")
