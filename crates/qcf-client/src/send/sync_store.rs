@@ -29,8 +29,8 @@ use crate::{
 /// The id of the lock that a sync holds from the commit before its upload to the one after it.
 const UPLOAD_LOCK_ID: Digest = Digest([0; 32]);
 
-/// An upload that may have left the device, and that no server has answered. While it exists, no other
-/// note is sealed.
+/// An upload that may have left the device, and that no server has answered in time. While it exists, no
+/// other note is sealed.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct UnconfirmedUpload {
     /// Random, and new for each repeat.
@@ -82,6 +82,9 @@ pub(super) enum UploadEnd {
     Unconfirmed,
     /// With the accepted submission, unless it was padding.
     Confirmed(Option<Box<SentSubmission>>),
+    /// The answer came when the slot may have ended, and has the submission if that is accepted. A refused note
+    /// needs the slot's manifests, so the upload stays unconfirmed whatever it was.
+    Late(Option<Box<SentSubmission>>),
 }
 
 /// What a sync has learned of the slot of an [`UnconfirmedUpload`].
@@ -180,12 +183,16 @@ impl Transaction<'_> {
         let entry_id = started.entry.as_ref().map(|(id, _)| *id);
         // On a file system without locks, another sync may have repeated the upload.
         let stored_id = self.get::<UnconfirmedUpload>(&())?.map(|upload| upload.id);
+        let accept_entry = |accepted: Option<Box<SentSubmission>>| {
+            entry_id.zip(accepted).map_or(Ok(None), |(id, sent)| self.accept_entry(id, &sent))
+        };
         match end {
             _ if started.lock.as_ref().is_none_or(|(id, _)| Some(*id) != stored_id) => Ok(None),
             UploadEnd::Confirmed(accepted) => {
                 self.delete::<UnconfirmedUpload>(&())?;
-                entry_id.zip(accepted).map_or(Ok(None), |(id, sent)| self.accept_entry(id, &sent))
+                accept_entry(accepted)
             }
+            UploadEnd::Late(accepted) => accept_entry(accepted),
             UploadEnd::NeverLeft if !started.is_repeat => {
                 self.delete::<UnconfirmedUpload>(&())?;
                 entry_id.map_or(Ok(()), |id| self.requeue_entry(id)).map(|()| None)

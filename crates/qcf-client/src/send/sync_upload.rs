@@ -253,14 +253,20 @@ impl UploadCall<'_> {
         let time_ms = terms.terms.checkpoint.estimate_time_ms();
         let is_open = terms.slot_keys.first().is_some_and(|it| time_ms < it.slot.end_ms);
         let stored = stored.try_recv().ok().filter(|_| is_open);
-        let upload = operation.upload_padded(stored.as_ref().and_then(Option::as_ref));
+        let sent = stored.as_ref().and_then(Option::as_ref);
+        let is_late = || {
+            terms.slot_keys.first().is_none_or(|it| terms.terms.may_have_reached(it.slot.end_ms))
+        };
+        let upload = operation.upload_padded(sent, &is_late);
         let result = timeout_at(self.deadline, upload).await;
         self.close_connection(operation);
         let is_confirmed = matches!(result, Ok(Ok(_)));
         self.report.lock().is_confirmed = is_confirmed;
-        self.record_delay((!is_confirmed).then_some(QueueDelay::Network));
+        let is_refused = sent.is_some() && matches!(result, Ok(Ok(None)));
+        self.record_delay((!is_confirmed || is_refused).then_some(QueueDelay::Network));
         match result {
             _ if stored.is_none() => UploadEnd::NeverLeft,
+            Ok(Ok(accepted)) if is_late() => UploadEnd::Late(accepted.map(Box::new)),
             Ok(Ok(accepted)) => UploadEnd::Confirmed(accepted.map(Box::new)),
             Ok(Err(error)) if !error.was_sent => UploadEnd::NeverLeft,
             Ok(Err(_)) | Err(_) => UploadEnd::Unconfirmed,

@@ -8,7 +8,7 @@ use qcf_protocol::{
     mixing::{MixingRequest, WORK_LIFETIME_MS},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     simulated_mixing::MixingBehavior,
@@ -202,6 +202,53 @@ async fn lost_upload_is_resolved_alike_for_a_note_and_for_padding() {
         assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
         assert_eq!(source.get_profile().list_outbox().unwrap().len(), 1);
         assert_eq!(source.get_profile().list_mailboxes().unwrap().len(), 1);
+    }
+}
+
+/// journal/bug-sync-1.md
+#[tokio::test(start_paused = true)]
+async fn upload_that_a_relay_delays_beyond_its_slot_ends_alike_for_a_note_and_for_padding() {
+    const DELAY_MS: u64 = 120_000;
+    for is_accepted in [false, true] {
+        let simulation = create_simulation();
+        let ada = User::register(&simulation, &get_ada());
+        let (reader, source) = (User::new(&simulation), User::new(&simulation));
+        for user in [&reader, &source] {
+            run_sync(user).await;
+        }
+        queue(&source, &create_draft("once"));
+        let mut observations = Vec::new();
+        for user in [&reader, &source] {
+            {
+                let ledger = &mut simulation.lock().ledger;
+                let number = ledger.network.get_open_slots(ledger.time_ms).start + 1;
+                let end_ms = ledger.network.get_mixing_slot(number).unwrap().end_ms;
+                ledger.time_ms = end_ms - DELAY_MS / 2;
+            }
+            // Its bytes stop the client's timeouts.
+            simulation.lock().is_relay_trickling = true;
+            // The connections measure their round trips before the delay starts.
+            simulation.lock().link_delay = Duration::from_millis(1);
+            let delay_upload = async {
+                sleep(Duration::from_secs(1)).await;
+                simulation.lock().link_delay = Duration::from_millis(DELAY_MS);
+                simulation.advance_time(if is_accepted { 0 } else { DELAY_MS });
+                sleep(Duration::from_millis(DELAY_MS / 2)).await;
+                simulation.lock().link_delay = Duration::ZERO;
+            };
+            let (((calls, _), upload), ()) =
+                tokio::join!(record_sync(&simulation, user), delay_upload);
+            simulation.lock().is_relay_trickling = false;
+            simulation.advance_time(SYNC_INTERVAL_MS);
+            run_sync(user).await;
+            let has_manifest_request = simulation.take_calls().iter().any(Call::is_collection);
+            observations.push(((calls, has_manifest_request), upload.accepted_ids.len()));
+        }
+        assert_eq!(observations[1].0, observations[0].0, "is_accepted: {is_accepted}");
+        assert_eq!(observations[1].1, usize::from(is_accepted));
+
+        empty_queue(&simulation, &source).await;
+        assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
     }
 }
 

@@ -129,7 +129,9 @@ impl State {
             }
             MixingRequest::Upload(submission) => {
                 let padding = EnvelopeSubmission { beacon_number: 0, envelopes: Vec::new() };
-                self.accept(submission.as_ref().unwrap_or(&padding)).map(MixingResponse::Uploaded)
+                // A real server answers a submission that it refuses like padding.
+                let result = self.accept(submission.as_ref().unwrap_or(&padding));
+                result.or_else(|_| self.accept(&padding)).map(MixingResponse::Uploaded)
             }
             MixingRequest::Report(_)
             | MixingRequest::Evidence { .. }

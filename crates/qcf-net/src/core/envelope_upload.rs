@@ -54,6 +54,11 @@ impl FreshTerms {
         self.terms.get_view().get_view().keys.last().map(|key| key.number)
     }
 
+    /// Returns whether agreed time may have reached `time_ms`, even if a relay has delayed these terms.
+    pub fn may_have_reached(&self, time_ms: u64) -> bool {
+        time_ms <= self.checkpoint.estimate_time_ms() + self.call_duration.as_millis() as u64
+    }
+
     /// Returns how long a slot of `length` must stay open after an upload of `operation` starts.
     pub fn compute_lead(&self, operation: &Operation, length: Duration) -> Duration {
         let max_lead = MAX_LEAD_TIMEOUT_COUNT * operation.get_timeout();

@@ -27,9 +27,13 @@ pub struct PaddedUploadError {
 impl Operation {
     /// Uploads `sent`, and returns it with its acceptance. Without `sent` it uploads padding, with the same
     /// sizes, times and choice of servers. Tries for one timeout.
+    ///
+    /// `is_late` says whether the slot may have ended. Honest servers then refuse `sent` and not padding, so a
+    /// refusal ends the upload too, and the result is `None`.
     pub async fn upload_padded(
         &self,
         sent: Option<&SentSubmission>,
+        is_late: &(impl Fn() -> bool + Sync),
     ) -> Result<Option<SentSubmission>, PaddedUploadError> {
         let submission = sent.map(|sent| sent.get_submission().clone());
         let request = &Request::Mixing(Box::new(MixingRequest::Upload(submission)));
@@ -42,6 +46,7 @@ impl Operation {
             };
             let checkpoint = self.verify_checkpoint(server, &acceptance.checkpoint).await?;
             let accepted = match sent {
+                Some(_) if acceptance.envelopes.is_empty() && is_late() => None,
                 Some(_) if acceptance.envelopes.is_empty() => Err(Rejection::Unavailable)?,
                 Some(sent) => {
                     Some(sent.with_acceptance(&self.get_network(), acceptance, checkpoint)?)
