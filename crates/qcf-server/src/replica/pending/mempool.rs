@@ -16,6 +16,7 @@ use qcf_protocol::{
 };
 use tokio::sync::oneshot;
 
+use super::nonces::MAX_NONCE_COUNT;
 use crate::ledger::RecordKey;
 use crate::replica::{
     consensus::candidate::{Candidate, Payload, ProofRule},
@@ -32,7 +33,9 @@ const WORK_QUEUE_BLOCK_COUNT: usize = 24;
 const SLICE_QUEUE_CAPACITY: usize = 4;
 /// A peer may be a few blocks ahead, and so have replaced payloads that this server still holds.
 const PEER_CAPACITY_FACTOR: usize = 2;
-const MAX_WAITER_COUNT: usize = 4;
+/// A relay can repeat the upload of a sync. With a lower limit than that of nonces, which padding needs too,
+/// a few copies would make this server refuse only a note.
+const MAX_WAITER_COUNT: usize = MAX_NONCE_COUNT;
 /// The records in peers' entries that one call of [`Mempool::evict_entries`] examines.
 const EVICTION_SCAN_RECORD_COUNT: usize = 4096;
 

@@ -321,6 +321,19 @@ mod tests {
         pool.remove_committed_payloads(&executed, fixture.get_view());
     }
 
+    /// journal/bug-sync-2.md
+    #[test]
+    fn every_copy_of_a_repeated_request_gets_the_position_of_its_payload() {
+        let (mut fixture, mut pool) = create_pool(4);
+        let submission = fixture.create_submissions(1).remove(0);
+        let outcomes = [(); 64].map(|()| submit_payload(&mut pool, &fixture, submission.clone()));
+        let body = Body { submissions: vec![submission], ..Body::default() };
+        commit_body(&mut pool, &mut fixture, body);
+        for mut outcome in outcomes {
+            assert_eq!(outcome.try_recv(), Ok(Ok((1, vec![0]))));
+        }
+    }
+
     #[test]
     fn a_payload_that_is_valid_only_by_a_faster_clock_is_taken_from_a_peer_but_not_a_client() {
         let (mut fixture, mut pool) = create_pool(4);
