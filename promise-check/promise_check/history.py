@@ -269,7 +269,12 @@ def has_warning(command: Command, period: int, request_id: str | None) -> bool:
     if "stored_warnings" not in command.output:
         return period in command.output.get("missed_periods", [])
     return any(
-        (warning["request_id"] == request_id or warning.get("is_random", False))
+        # The random mailbox names no request, and holds only replies.
+        (
+            request_id is not None
+            if warning.get("is_random")
+            else warning["request_id"] == request_id
+        )
         and warning["first_period"] <= period <= warning["last_period"]
         for warning in command.output["stored_warnings"]
     )

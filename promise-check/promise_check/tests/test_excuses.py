@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from ..history import has_warning
 from ..record import Fault, HostSample, LoadOperation
 from .edited_record import EditedRecordTest
 
@@ -93,3 +94,10 @@ class ExcuseTest(EditedRecordTest):
         for check in (own, {"request_id": ABSENT_ID, "state": "due"}):
             fetch.output["checks"] = [check]
             self.assert_failure("availability", "exited with 5")
+
+    def test_warning_of_the_random_mailbox_excuses_only_a_reply(self) -> None:
+        warning = {"request_id": None, "first_period": 0, "last_period": 0}
+        output = {"stored_warnings": [warning | {"is_random": True}]}
+        fetch = replace(self.list_commands("fetch")[0], output=output)
+        self.assertTrue(has_warning(fetch, 0, ABSENT_ID))
+        self.assertFalse(has_warning(fetch, 0, None))
