@@ -76,7 +76,8 @@ impl<S: AsFd> Sender for S {
         let [bytes_per_s, high_bits, min_round_trip_us, _, _] =
             crate::socket_options::get_option(self, libc::IPPROTO_TCP, libc::TCP_CC_INFO)?;
         let min_round_trip = Duration::from_micros(min_round_trip_us.into());
-        (high_bits == 0).then_some(Estimate { bytes_per_s, min_round_trip })
+        let bytes_per_s = if high_bits == 0 { bytes_per_s } else { u32::MAX };
+        Some(Estimate { bytes_per_s, min_round_trip })
     }
 
     fn set_rate_limit(&self, bytes_per_s: Option<u32>) -> io::Result<()> {
