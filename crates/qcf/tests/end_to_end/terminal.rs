@@ -261,7 +261,7 @@ fn send_that_waits_for_input_overwrites_no_text_of_another_editor() {
         terminal.input.write_all(input.as_bytes()).unwrap();
         terminal.expect_exit(2);
         let notes = Vec::from_iter(profile.list_drafts().unwrap().into_iter().map(|it| it.note));
-        assert_eq!(notes, ["saved text", "typed text"][..1 + usize::from(is_edit)]);
+        assert_eq!(notes, ["saved text", "first text\ntyped text"][..1 + usize::from(is_edit)]);
         assert!(profile.list_outbox().unwrap().is_empty());
     }
 }
@@ -339,8 +339,9 @@ fn resend_that_asks_twice_neither_sends_nor_keeps_an_entry_that_was_deleted() {
 fn deletion_during_an_edit_sends_nothing_and_keeps_only_a_new_note() {
     use qcf_client::{Draft, Recipient};
     let cluster = TestCluster::launch(4);
-    let cases = [("new text", false), ("old text", false), ("new text", true), ("old text", true)];
-    for (index, (typed_note, is_resend)) in cases.into_iter().enumerate() {
+    // The prompt starts with the old text.
+    let cases = [("new text\n", false), ("", false), ("new text\n", true), ("", true)];
+    for (index, (added_text, is_resend)) in cases.into_iter().enumerate() {
         let source = cluster.create_client(&format!("source-{index}"));
         let profile = source.open_client().get_profile().clone();
         let id = if is_resend {
@@ -355,10 +356,10 @@ fn deletion_during_an_edit_sends_nothing_and_keeps_only_a_new_note() {
         let mut terminal = Terminal::spawn(edit, 80);
         terminal.wait_for_text("Ctrl-D");
         source.run(&["delete", &id]).expect_json(0);
-        terminal.input.write_all(format!("{typed_note}\n\x04").as_bytes()).unwrap();
-        let (output, is_new) = (terminal.expect_exit(2), typed_note == "new text");
+        terminal.input.write_all(format!("{added_text}\x04").as_bytes()).unwrap();
+        let (output, is_new) = (terminal.expect_exit(2), !added_text.is_empty());
         let notes = Vec::from_iter(profile.list_drafts().unwrap().into_iter().map(|it| it.note));
-        assert_eq!(notes, ["new text"][..usize::from(is_new)], "{output}");
+        assert_eq!(notes, ["old text\nnew text"][..usize::from(is_new)], "{output}");
         assert_eq!(output.contains("kept as a draft"), is_new, "{output}");
         assert!(profile.list_outbox().unwrap().is_empty(), "{output}");
     }
@@ -498,7 +499,7 @@ fn kept_reply_to_a_deleted_request_is_not_offered_for_sending() {
     terminal.input.write_all(b"new text\n\x04").unwrap();
     let output = terminal.expect_exit(2);
     assert!(output.contains("cannot be sent") && !output.contains("sends it"), "{output}");
-    assert_eq!(profile.list_drafts().unwrap()[0].note, "new text");
+    assert_eq!(profile.list_drafts().unwrap()[0].note, "old text\nnew text");
 }
 
 #[test]
