@@ -63,9 +63,12 @@ fn lying_authors_are_caught() {
 
 #[test]
 fn false_shares_and_plaintexts_are_not_appended() {
-    expect_caught(&replay_modes(7, &[Mode::ForgeDecryptionShare, Mode::ForgeCheckShare]), 2);
-    // The order of combiners is a hash. While slices are held, each server gets its turn.
+    // The order of combiners is a hash, and each asks only the next few servers. While slices are held,
+    // each server gets its turn, so an honest one asks each liar.
     let holds = json!([{"stage": "slice", "from_ms": 0, "until_ms": 20_000}]);
+    let faults = [(Mode::ForgeDecryptionShare, 0), (Mode::ForgeCheckShare, 1)]
+        .map(|(mode, server)| create_mode_fault(0, mode, json!([server])));
+    expect_caught(&replay_sends(json!({"nodes": 7, "holds": holds}), 300..7300, faults.into()), 2);
     let fault = create_mode_fault(0, Mode::ForgePlaintext, json!([0]));
     replay_sends(json!({"nodes": 4, "holds": holds}), 300..7300, vec![fault]);
 }

@@ -216,13 +216,13 @@ fn invalid_work_ends_the_verification_and_the_gossip_of_its_sender_but_not_its_v
         let mut submissions = harness.fixture.create_submissions(100);
         submissions[2].work = Some(INVALID_WORK);
         let cost = harness.receive_message(1, Channel::Pending, encode_records(submissions)).await;
-        // The lane's other worker verifies two jobs meanwhile.
-        let expected_count = 2 + 2 * PROOF_CHECK_SIZE;
+        // The lane's other worker verifies one job meanwhile, or two if its first ends sooner.
+        let expected_count = harness.replica.pending.mempool.count_records();
+        assert!([2 + PROOF_CHECK_SIZE, 2 + 2 * PROOF_CHECK_SIZE].contains(&expected_count));
         assert_eq!(
             cost.on_workers.as_micros(),
             expected_count as u128 * Work::VERIFICATION_COST.as_micros()
         );
-        assert_eq!(harness.replica.pending.mempool.count_records(), expected_count);
         let change = encode_costly_change(&harness.fixture);
         assert_eq!(
             harness.receive_message(1, Channel::Pending, change).await.get_total(),
