@@ -45,6 +45,8 @@ struct BlockShare {
     /// Bounds what voters must fetch and verify for an origin that gossips to the leader alone.
     origin_quota: usize,
     size: usize,
+    /// Returns how much of its origin's quota a payload uses.
+    get_weight: fn(&Payload) -> usize,
 }
 
 pub enum BuilderAction {
@@ -184,19 +186,24 @@ impl BlockShare {
         let late_view_count =
             view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
         let size = (origin_quota * server_count).unbounded_shr(late_view_count).max(MIN_SHARE_SIZE);
-        Self { origin_quota, size }
+        Self { origin_quota, size, get_weight: |_| 1 }
     }
 
     fn scale_for_work(self) -> Self {
         let size = (self.size * WORK_QUOTA_FACTOR).min(MAX_COMPACT_SUBMISSION_COUNT);
-        Self { origin_quota: self.origin_quota * WORK_QUOTA_FACTOR, size }
+        Self { origin_quota: self.origin_quota * WORK_QUOTA_FACTOR, size, ..self }
     }
 
     fn scale_for(self, kind: TransactionKind) -> Self {
         let factor = kind.get_quota_factor();
         let size =
             if kind == TransactionKind::Slice { MAX_SLICE_COUNT } else { self.size * factor };
-        Self { origin_quota: self.origin_quota * factor, size }
+        // A voter verifies each envelope of a submission.
+        let get_weight = |payload: &Payload| match payload {
+            Payload::Transaction(transaction) => transaction.list_envelopes().len().max(1),
+            _ => 1,
+        };
+        Self { origin_quota: self.origin_quota * factor, size, get_weight }
     }
 
     /// Offers the origins' oldest candidates to `try_add` in turn, each once, and returns what it
@@ -211,7 +218,9 @@ impl BlockShare {
             let count = origin_counts.entry(origin).or_default();
             let is_offered =
                 *count < self.origin_quota && offered_keys.insert(entry.candidate.get_key());
-            is_offered.then(|| try_add(&entry.candidate))?.inspect(|_| *count += 1)
+            let added = is_offered.then(|| try_add(&entry.candidate))??;
+            *count += (self.get_weight)(&entry.candidate.payload);
+            Some(added)
         });
         selected.take(self.size).collect()
     }
@@ -366,5 +375,18 @@ mod tests {
         assert!(
             matches!(scenario.prepare_proposal(), BuilderAction::Fetch(digest) if digest == Digest([1; 32]))
         );
+    }
+
+    #[test]
+    fn heavier_payloads_use_more_of_their_origins_quota() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::new(4));
+        for submission in fixture.create_submissions(20) {
+            assert!(mempool.insert(fixture.verify_payload(submission), None, 0));
+        }
+        let share = BlockShare::new(4, 0);
+        let count_selected =
+            |share: BlockShare| share.select_payloads(&mempool, |_| Some(())).len();
+        assert_eq!(count_selected(share), 10);
+        assert_eq!(count_selected(BlockShare { get_weight: |_| 5, ..share }), 2);
     }
 }

@@ -105,7 +105,7 @@ impl TransactionKind {
     }
 
     /// Returns how many a block takes of one origin, in base quotas. With 27 origins of 40,
-    /// that is 5,800 submissions of envelopes a second at the default block interval, and still the peak
+    /// that is 5,800 envelopes a second at the default block interval, and still the peak
     /// rate when a starved server slows the blocks to one in 1.7 s.
     pub fn get_quota_factor(self) -> usize {
         match self {
