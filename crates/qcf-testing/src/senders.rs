@@ -175,13 +175,8 @@ impl Cluster {
                 >= send.request_ms
                     + if send.request.is_some() { REQUEST_TIMEOUT_MS } else { RETRY_INTERVAL_MS }
             {
-                // A real client hedges, and so reaches an honest server before this timeout.
-                let servers = match send.request {
-                    Some(_) => self.list_honest_members(),
-                    None => self.list_members(),
-                };
                 let (replica, submission) =
-                    (self.choose_serving_among(servers), send.submission.clone());
+                    (self.choose_serving_replica(), send.submission.clone());
                 send.request =
                     Some(async move { replica?.submit_envelopes(submission).await.ok() }.boxed());
                 send.request_ms = now_ms;
@@ -277,11 +272,8 @@ impl Cluster {
     }
 
     pub(crate) fn choose_serving_replica(&mut self) -> Option<ReplicaHandle> {
-        self.choose_serving_among(self.list_members())
-    }
-
-    fn choose_serving_among(&mut self, servers: Vec<usize>) -> Option<ReplicaHandle> {
-        let replicas = servers.into_iter().filter_map(|server| self.get_replica(server));
+        let replicas =
+            self.list_members().into_iter().filter_map(|server| self.get_replica(server));
         let replicas: Vec<_> =
             replicas.filter(|replica| replica.get_serving_tip().is_ok()).cloned().collect();
         replicas.choose(&mut self.rng).cloned()

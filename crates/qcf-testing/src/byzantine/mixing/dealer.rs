@@ -4,7 +4,7 @@ use qcf_consensus::Channel;
 use qcf_mixnet::{Complaint, Dealing, DkgContext, KeySet, Opening, ReceiverKey, ReceiverSecret};
 use qcf_protocol::{
     ServerIndex,
-    mixing::{DkgStep, Statement, get_threshold},
+    mixing::{DkgStep, Statement, Transaction, get_threshold},
 };
 use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, decode_message};
 
@@ -148,10 +148,14 @@ impl Attack for FaultyDealer {
     /// The replica's own steps would reach the ledger by its gossip or in its blocks, which voters also fetch.
     fn alter_sent(&mut self, cluster: &mut Cluster, message: Message) -> Option<Message> {
         let may_hold_step = match message.channel {
-            Channel::Recovery => matches!(
-                decode_message(&message.bytes),
-                Some(RecoveryMessage::Response(_, Some(QueryResponse::Blocks(_))))
-            ),
+            Channel::Recovery => match decode_message(&message.bytes) {
+                Some(RecoveryMessage::Response(_, Some(QueryResponse::Blocks(blocks)))) => {
+                    let mut transactions =
+                        blocks.iter().take(1).flat_map(|it| &it.body.transactions);
+                    transactions.any(|transaction| is_own_dealing(transaction, message.sender))
+                }
+                _ => false,
+            },
             channel => matches!(channel, Channel::Pending | Channel::Proposals),
         };
         let is_dropped = may_hold_step && {
@@ -160,6 +164,11 @@ impl Attack for FaultyDealer {
         };
         (!is_dropped).then_some(message)
     }
+}
+
+fn is_own_dealing(transaction: &Transaction, server: usize) -> bool {
+    matches!(transaction, Transaction::Statement(signed) if usize::from(signed.server) == server
+        && matches!(signed.statement, Statement::Dkg { step: DkgStep::Dealing(_), .. }))
 }
 
 pub(super) fn create_context(cluster: &Cluster, number: u64) -> DkgContext {
