@@ -1,4 +1,4 @@
-# storm-1: with 13 servers down, one starved server fails sends under load
+# storm-1: with 13 servers down, one starved server fails sends under load (open)
 
 **How it showed.** First on one machine: `storm --scale 0.1` on 40 servers and 32 virtual cores, a release build of 208bcaaa. Its host gave that machine only half to two thirds of the time that it asked for.
 
@@ -41,7 +41,23 @@ In the simulation, 5 of 7 servers run, one of them on slower cores, during 5 s o
 
 Every voter still verifies hops, slices, dealings, revocations and changes. So 14 liars gain only unpaid records and envelopes without a valid proof, and they could decrypt a batch already.
 
-Registrations now run at a niceness of 5. That was not measured by itself.
+## The second attempt
+
+Those two changes were not enough. On other machines, of which one server lost 56% of its time and three more over 30%, blocks fell to one a second (fc5c9093). The slowest server computed for 38% of its time and was idle for 6%.
+Its event loop spent 60% of the time in steps of over 10 ms. On the same machines c5475ac7 kept its blocks within 0.84 s of each other, with 0.8 core of a server against 1.7.
+
+| Change | Reason |
+|---|---|
+| A block takes 32 envelopes of each origin, not 16 submissions | At one block a second, 27 origins gave 432 a second, below the load. The backlog made every sender ask more servers. |
+| An endorsed voter does not wait for its running checks | In one failed view, the vote came 270 ms after those checks had begun |
+| A server whose event loop lags refuses reads and sends | They are the only load that others can take from it |
+| Registrations run at a niceness of 5 | They took 0.2 core at the priority of votes, and 0.6 in `shutdown` |
+
+The next `storm` had no violation, with one server that lost 35% ([figures](where-the-time-goes.md)). **That run does not show each change's gain.** Its machines were better, and the highest median lag was 2.4 ms, below the 5 ms at which shedding starts.
+So this stays open until a run has a server that loses half of its time. The thresholds may well be too high.
+
+The quota first counted 32 submissions. A review by a model computed that 13 liars could then add 2,080 paid envelopes to an honest leader's block, for 1 s of each voter's CPU time. Counting envelopes leaves them 468 at most.
+The same review noted that clients can use up the reserve of 50 requests a second, and that padding needs no work. Neither was tested.
 
 ## Wrong guesses and options not taken
 
@@ -50,4 +66,4 @@ Registrations now run at a niceness of 5. That was not measured by itself.
 - **A cache of verified envelopes,** shared by the gateway, the queue and the voter. A proof depends on the branch's beacon, so the key needs the context too. After the fix little is verified twice.
 - **A leader that sees itself blamed gives up its view at once.** One view at full size took 1.2 s, because the others needed the blamed leader's vote to skip it. Twelve pauses in the simulation led to no such view, so the change had no test and was not kept.
 
-**Tests.** The two tests of a starved server in `simulation/stall.rs`. The table shows each without its fix.
+**Tests.** No test has reads beside a starved server, since the simulation charges nothing for them. The two tests of a starved server in `simulation/stall.rs`. The table shows each without its fix.
