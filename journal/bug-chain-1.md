@@ -6,7 +6,7 @@
 
 **Cause.** A mix judged itself by its checkpoints, which come through a relay, and by small calls. Nothing fed the failures of groups or parts back to the offers.
 
-**Fix.** Three checks, in [mixes.md](../docs/mixes.md#blocked-links): probes of every gateway, the results of groups, and the progress of each transfer to an exit. The first run now saves 24 of 24.
+**Fix.** Three checks, in mixes.md: probes of every gateway, the results of groups, and the progress of each transfer to an exit. The first run now saves 24 of 24.
 So do three runs that dropped packets of 1 KiB or more to the servers, from them, and to the exits. Those blocked within 60 s, stayed blocked after every slot had expired, and resumed within 10 s of the repair.
 
 **Set aside on paper.** A limit on the backlog's age: a flooding entry or a slow link would stop a healthy exit, and the backlog vanishes when it expires.
