@@ -7,9 +7,12 @@ use qcf_ceremony::{KeyDirectory, load_network};
 use qcf_consensus::votes::DoubleVote;
 use qcf_protocol::{Digest, VoteSubject};
 use qcf_server::replica::Evidence;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::{changes::run_in_cluster, harness::TestCluster};
+use crate::{
+    changes::run_in_cluster,
+    harness::{TestCluster, wait_until},
+};
 
 /// Server 0 holds two votes of server 2. Server 1 claims that the same votes are those of server 3.
 #[test]
@@ -35,6 +38,12 @@ fn one_valid_file_names_a_server_and_a_forged_one_names_only_its_reporter() {
         cluster.start_server(reporter).unwrap();
         cluster.wait_for_server(reporter, ServerState::Active);
         path
+    });
+    // A relay takes a moment to connect to a restarted server.
+    wait_until("every server answers through the relay", || {
+        let status: Value =
+            serde_json::from_str(&run_in_cluster(&cluster, "status").stdout).unwrap();
+        status["servers"].as_array().unwrap().iter().all(|server| server["state"] == "active")
     });
     let mixing = &run_in_cluster(&cluster, "status").expect_json(0)["mixing"];
     let expected = json!([{ "index": 2, "reporter_count": 1, "proof": "double_vote" }]);

@@ -80,7 +80,12 @@ fn status_counts_the_failures_that_the_network_can_take() {
 #[test]
 fn metrics_have_no_labels_and_cover_the_example_alerts() {
     let cluster = TestCluster::launch(4);
-    expect_metrics(cluster.get_topology().servers[0].admin, ALERT_RULES);
+    let admin_address = cluster.get_topology().servers[0].admin;
+    // The launch waits only until some server has committed the first mixing key.
+    wait_until("server 0 has a mixing key", || {
+        fetch_text(admin_address, "/metrics").unwrap().contains("qcf_mixing_key_holders")
+    });
+    expect_metrics(admin_address, ALERT_RULES);
 }
 
 pub fn expect_metrics(admin_address: std::net::SocketAddr, alert_rules: &str) {
