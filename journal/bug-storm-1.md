@@ -56,6 +56,8 @@ Its event loop spent 60% of the time in steps of over 10 ms. On the same machine
 The next `storm` had no violation, with one server that lost 35% ([figures](where-the-time-goes.md)). **That run does not show each change's gain.** Its machines were better, and the highest median lag was 2.4 ms, below the 5 ms at which shedding starts.
 So this stays open until a run has a server that loses half of its time. The thresholds may well be too high.
 
+On one machine that its host did not starve, `storm --scale 0.1` then had no violation in three runs of be67664a.
+
 The quota first counted 32 submissions. A review by a model computed that 13 liars could then add 2,080 paid envelopes to an honest leader's block, for 1 s of each voter's CPU time. Counting envelopes leaves them 468 at most.
 The same review noted that clients can use up the reserve of 50 requests a second, and that padding needs no work. Neither was tested.
 
