@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures local clusters for journal/baseline.md and journal/vote-routing.md.
+"""Measures local clusters for journal/measurements/baseline.md and journal/decisions/vote-routing.md.
 
 Each subcommand prints one JSON object for each measurement. It needs Linux, for /proc.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Overloads one resource of a local cluster of 7 servers, for journal/overload.md.
+"""Overloads one resource of a local cluster of 7 servers, for journal/decisions/overload.md.
 
 It prints one JSON object. It needs root and a network namespace of its own, because it
 shapes the loopback interface:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/images/storm.svg from the report of a `storm` run. It needs matplotlib.
+"""Draws the latency in each second from the report of a `storm` run. It needs matplotlib.
 
 Usage: plot_storm.py REPORT_FILE OUTPUT_FILE
 """

@@ -25,7 +25,7 @@ PANELS = [
     ("Client CPU (s)", "phone_cpu_ms", 1e3),
     ("Inbox wait on 4 cores (s)", "inbox_wait_ms", 1e3),
 ]
-# From the table in journal/mailbox-size.md: the p50 and then the p99 mailbox, for 8, 11 and 14 bits.
+# From the table in journal/decisions/mailbox-size.md: the p50 and then the p99 mailbox, for 8, 11 and 14 bits.
 MEASUREMENTS = {
     "download_bytes": [1856320, 212296, 41248, 12598648, 1772352, 233288],
     "phone_cpu_ms": [3990, 626, 153, 24301, 3779, 554],

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Replays registrations on a local cluster at 100 ms round trip, for journal/registration.md.
+"""Replays registrations on a local cluster at 100 ms round trip, for journal/decisions/registration.md.
 
 It prints one JSON object:
 
@@ -115,11 +115,10 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         report = run_replay(options, Path(directory))
     summary = {
-        name: [report[name]["p50_ms"], report[name]["p99_ms"]]
-        for name in ("register", "submit")
+        name: [report[name][field] for field in ("p50_ms", "p99_ms", "failed")]
+        for name in ("register", "accept")
     }
     summary |= {
-        "failed": report["register"]["failed"] + report["submit"]["failed"],
         "violations": report["violations"],
         "server_cores": max(server["cpu_cores"] for server in report["servers"]),
         "load_cpu": report["generator"]["cpu_utilization"][0],

@@ -72,6 +72,16 @@ def main() -> None:
             SMTP_ENVELOPE + data
             for data in (PROOF_DATA, b"BDAT 2\r\na\rBDAT 1 LAST\r\n\nRSET\r\nQUIT\r\n")
         ],
+        "evidence": [],
+        "long_note": [
+            bytes([size]) + text.encode() * count
+            for text in (
+                "Can we talk on Friday? ",
+                "Мы можем поговорить? ",
+                "नमस्ते 你好 🙂\x7f",
+            )
+            for size, count in ((255, 1), (255, 60), (40, 60))
+        ],
         "mail": [MULTIPART_MAIL],
         "message": messages,
         "network_file": read_files("vectors/*.toml", "fixtures/*/network.toml"),

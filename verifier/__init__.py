@@ -1,1 +1,1 @@
-"""An independent verifier of qcf receipts. See docs/auditing.md."""
+"""An independent verifier of qcf receipts. See docs/reference/auditing.md."""

@@ -1,4 +1,4 @@
-"""Borsh encoding, labeled hashes and Merkle proofs, as docs/protocol.md defines them."""
+"""Borsh encoding, labeled hashes and Merkle proofs, as docs/reference/protocol.md defines them."""
 
 import hashlib
 from collections.abc import Callable, Iterable

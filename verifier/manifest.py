@@ -1,4 +1,4 @@
-"""The proof in a receipt of version 3, as docs/sending.md defines it."""
+"""The proof in a receipt of version 3, as docs/reference/sending.md defines it."""
 
 from dataclasses import dataclass
 from typing import Self
@@ -13,7 +13,8 @@ from .record import HEAD_SIZE, RECORD_SIZE, compute_record_id, encode_log
 FIRST_ENVELOPE_TABLE = 2**29
 FIRST_MANIFEST_TABLE = 2**30
 ENVELOPE_LOG_COUNT = 128
-PART_ENTRY_COUNT = 32
+PART_ENTRY_COUNT = 22
+FINGERPRINT_SIZE = 8
 BatchId = tuple[int, int]  # The slot and the index.
 
 
@@ -89,13 +90,13 @@ def verify_manifest_proof(
         (
             part_reader.read_integer(2),
             part_reader.read_integer(4),
-            part_reader.read_bytes(4),
+            part_reader.read_bytes(FINGERPRINT_SIZE),
         )
         for _ in range(PART_ENTRY_COUNT)
     ]
-    fingerprint = compute_record_id(encode_log(period, mailbox), record)[:4]
+    record_id = compute_record_id(encode_log(period, mailbox), record)
     require(
-        (mailbox, position, fingerprint) in entries,
+        (mailbox, position, record_id[:FINGERPRINT_SIZE]) in entries,
         f"the manifest does not list the record at position {position}",
     )
     require((slot, index) < state.first_unfinished_batch, "the batch is unfinished")

@@ -14,3 +14,6 @@ pub static CHECKPOINT: LazyLock<VerifiedCheckpoint> = LazyLock::new(|| {
     let file = qcf_protocol::ReceiptFile::decode(include_bytes!("../../vectors/receipt.bin"));
     Checkpoint::verify(file.unwrap().proof.checkpoint, &NETWORK).unwrap()
 });
+
+#[cfg(feature = "targets")]
+pub mod seeded;

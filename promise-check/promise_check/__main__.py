@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     source.add_argument("--record", type=Path, help="only check this record")
     parser.add_argument("--qcf-lab", type=Path, help="default: beside --qcf")
     parser.add_argument("--servers", type=int, help="default: the scenario's")
+    parser.add_argument("--slot-s", type=int, help="default: the scenario's")
     parser.add_argument("--base-port", type=int, help="default: a free range")
     parser.add_argument("--sends-per-s", type=float, default=5, help="default: 5")
     parser.add_argument(
@@ -65,6 +66,7 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
         arguments.servers,
         arguments.load_per_s,
         arguments.base_port,
+        arguments.slot_s,
     )
     directory = arguments.output_directory or Path(tempfile.mkdtemp("-promise-check"))
     directory = directory.absolute()

@@ -16,7 +16,7 @@ from pathlib import Path
 from .record import Command, Departure, Json, RecordWriter
 from .socks_proxy import SocksProxy
 
-# Above what docs/sending.md allows a send with short slots on the slowest link.
+# Above what docs/reference/sending.md allows a send with short slots on the slowest link.
 COMMAND_TIMEOUT_S = 500
 NOTE_PREFIX = "confidential-note-"
 ADDRESS_DOMAIN = "promise.example"
@@ -71,6 +71,13 @@ def run_command(
         is_killed=is_signaled and process.returncode == -kill_signal,
         is_timed_out=is_timed_out,
     )
+
+
+def create_note(filler_length: int) -> str:
+    """Returns a unique label, followed by `filler_length` random characters."""
+    label = f"{NOTE_PREFIX}{next(NOTE_NUMBERS)}"
+    filler = "".join(random.Random(label).choices(NOTE_ALPHABET, k=filler_length))
+    return f"{label} {filler}".strip()
 
 
 def parse_object(output: bytes) -> Json:
@@ -136,6 +143,10 @@ class Client:
             self.record.append(Departure(time.time(), self.name))
         return command
 
+    def queue(self, address: str, filler_length: int = 0) -> Command:
+        note = create_note(filler_length)
+        return self.run("send --queue", [address, "--note", note, "--yes"])
+
     def reply(self, request_id: str, kill_after_s: float | None = None) -> Command:
         return self._submit("reply", request_id, [], kill_after_s)
 
@@ -146,8 +157,14 @@ class Client:
         kill_after_s: float | None = None,
         is_success_expected: bool = True,
     ) -> Command:
-        """Runs the command `name`, and lists the inbox, which shows what it has stored."""
-        command = self.run(name, list(arguments), kill_after_s, is_success_expected)
+        """Runs the command `name`, and lists the inbox, which shows what it has stored.
+
+        It repeats a deferred sync at once, since a relay defers nearly every first one beside the load.
+        """
+        for _ in range(2):
+            command = self.run(name, list(arguments), kill_after_s, is_success_expected)
+            if not command.output.get("is_deferred"):
+                break
         self.run("inbox", [])
         return command
 
@@ -171,6 +188,7 @@ class Client:
         if self.proxy:
             environment["QCF_SOCKS5"] = self.proxy.address
         program = [str(self.qcf), "--json", *name.split()]
+        first_connection = len(self.proxy.uploaded_bytes) if self.proxy else 0
         command = replace(
             run_command(
                 program,
@@ -184,6 +202,8 @@ class Client:
             link_round_trip_s=self.proxy.round_trip_s if self.proxy else None,
             is_success_expected=is_success_expected,
         )
+        if self.proxy and name == "sync":
+            command.uploaded_bytes = self.proxy.uploaded_bytes[first_connection:]
         self.record.append(command)
         return command
 
@@ -200,10 +220,8 @@ class Client:
         kill_after_s: float | None,
         filler_length: int = 0,
     ) -> Command:
-        label = f"{NOTE_PREFIX}{next(NOTE_NUMBERS)}"
-        filler = "".join(random.Random(label).choices(NOTE_ALPHABET, k=filler_length))
-        note = f"{label} {filler}".strip()
-        receipt_file = str(self.directory / "receipts" / label)
+        note = create_note(filler_length)
+        receipt_file = str(self.directory / "receipts" / note.split()[0])
         arguments = [target, "--note", note, "--receipt", receipt_file, *options]
         command = self.run(name, arguments, kill_after_s)
         if command.output.get("outcome") == "saved":

@@ -1,4 +1,4 @@
-"""Starts a local cluster, and applies and records faults, as docs/local-cluster.md describes."""
+"""Starts a local cluster, and applies and records faults, as docs/users/local-cluster.md describes."""
 
 import contextlib
 import fcntl
@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from .client import ENVIRONMENT, run_command
-from .record import Fault, Json, RecordWriter
+from .record import Fault, Json, LieCounts, RecordWriter
 
 ACTIVE_TIMEOUT_S = 60
 ROUND_TRIP_MS = 100
@@ -170,17 +170,26 @@ class Cluster:
         self.record_fault("flip_bit", [index], detail=f"{name} bit {bit_offset}")
 
     def corrupt(self, indexes: list[int]) -> None:
-        """Restarts `indexes` under `qcf-lab serve`. They count as faulty from then on."""
+        """Restarts `indexes` under `qcf-lab serve`. They count as faulty until they are replaced."""
         self.record_fault("corrupt", indexes)
         self.kill(indexes)
         self.byzantine_servers = self.lab_servers = indexes
         self.start(indexes)
         self.wait_until_active(indexes)
 
-    def set_byzantine_mode(self, mode: str, field: str = "mode") -> None:
-        """A mode of mixing goes into the `field` named `mixing_mode`."""
-        self._write_lab_settings(self.byzantine_servers, {field: mode})
-        self.record_fault("set_mode", self.byzantine_servers, detail=mode)
+    def set_byzantine_mode(
+        self, mode: str | None = None, mixing_mode: str | None = None
+    ) -> None:
+        settings = {"mode": mode, "mixing_mode": mixing_mode}
+        self._write_lab_settings(self.byzantine_servers, settings)
+        for name in filter(None, settings.values()):
+            self.record_fault("set_mode", self.byzantine_servers, detail=name)
+
+    def record_lie_counts(self, indexes: list[int]) -> None:
+        for index in indexes:
+            path = self.get_directory(index) / "lab-lies.json"
+            counts = json.loads(path.read_text()) if path.exists() else {}
+            self.record.append(LieCounts(time.time(), index, counts))
 
     def isolate(self, indexes: list[int]) -> None:
         """Drops all messages between `indexes` and the others. All must be `lab_servers`."""
@@ -194,9 +203,13 @@ class Cluster:
         self.record_fault("heal", indexes)
 
     def replace(self, indexes: list[int]) -> None:
+        """The replacement of a Byzantine server is honest."""
         self.record_fault("begin_replacement", indexes)
         self._run_launcher("replace", *map(str, indexes))
         self.record_fault("start", indexes)
+        self.record_lie_counts([x for x in self.byzantine_servers if x in indexes])
+        self.byzantine_servers = [x for x in self.byzantine_servers if x not in indexes]
+        self.lab_servers = [x for x in self.lab_servers if x not in indexes]
 
     def change_parameters(self, *options: str) -> None:
         """Starts an epoch with the `options` of `qcf change propose`."""

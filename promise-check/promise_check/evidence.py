@@ -2,7 +2,6 @@
 
 import hashlib
 import importlib.util
-import json
 import re
 import time
 from collections.abc import Callable
@@ -13,7 +12,7 @@ from pathlib import Path
 from .client import ADDRESS_DOMAIN, NOTE_PREFIX, Client
 from .cluster import Cluster, wait_until
 from .period_files import read_logs
-from .record import Command, Departure, Disk, FileScan, LieCounts, PeerBlock
+from .record import Command, Departure, Disk, FileScan, PeerBlock
 from .socks_proxy import SOURCE_HOST
 from .tasks import Tasks
 
@@ -53,10 +52,10 @@ def settle_clients(
         tasks.join()
 
 
-def resolve_outbox(client: Client) -> None:
+def resolve_outbox(client: Client, *options: str) -> None:
     deadline_s = time.monotonic() + OUTBOX_TIMEOUT_S
     while time.monotonic() < deadline_s:
-        entries = client.run("outbox", []).output.get("entries", [])
+        entries = client.run("outbox", list(options)).output.get("entries", [])
         if all(entry["final"] for entry in entries):
             break
         time.sleep(2)
@@ -94,13 +93,6 @@ def record_disks(cluster: Cluster, is_final: bool) -> None:
             time.sleep(0.5)
             logs = read_logs(directory)
         cluster.record.append(Disk(time.time(), index, logs, is_final))
-
-
-def record_lie_counts(cluster: Cluster) -> None:
-    for index in cluster.byzantine_servers:
-        path = cluster.get_directory(index) / "lab-lies.json"
-        counts = json.loads(path.read_text()) if path.exists() else {}
-        cluster.record.append(LieCounts(time.time(), index, counts))
 
 
 def record_peer_blocks(cluster: Cluster) -> None:

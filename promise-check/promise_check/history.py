@@ -61,7 +61,7 @@ class History:
         self.submissions = {
             str(command.get_option("--note")): command
             for command in self.commands
-            if command.name in ("send", "reply")
+            if command.name in ("send", "send --queue", "reply")
         }
         # By request id. The rule `restore` checks these ids.
         self._restored_profiles: dict[str, set[str]] = defaultdict(set)

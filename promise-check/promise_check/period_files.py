@@ -1,4 +1,4 @@
-"""Reads a server's mailbox logs from its period files, as docs/storage.md defines them."""
+"""Reads a server's mailbox logs from its period files, as docs/development/storage.md defines them."""
 
 import hashlib
 import struct
@@ -16,7 +16,7 @@ EXTENTS_PER_GROUP = 1024
 OWNER_TABLE_SIZE = 4 * EXTENTS_PER_GROUP
 GROUP_SIZE = OWNER_TABLE_SIZE + EXTENTS_PER_GROUP * EXTENT_SIZE
 ID_PREFIX_LENGTH = 16
-# The first numbers of the tables that are no periods; see docs/mixing.md.
+# The first numbers of the tables that are no periods; see docs/reference/mixing.md.
 ENVELOPE_TABLE = 2**29
 MANIFEST_TABLE = 2**30
 ID_LABEL = b"qcf-v1-record-id"

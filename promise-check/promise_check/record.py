@@ -24,6 +24,7 @@ class Run:
     relay_addresses: list[str]
     required_rules: list[str]
     slot_s: int
+    cover_per_mailbox_per_hour: int = 24
 
     @property
     def fault_limit(self) -> int:
@@ -38,7 +39,7 @@ class Run:
         return 6 * min(30, max(1, self.period_ms // 6000))
 
     def get_closing_time_s(self, period: int) -> float:
-        """Implements `closing(p)` of docs/protocol.md."""
+        """Implements `closing(p)` of docs/reference/protocol.md."""
         end_ms = self.schedule_start_ms + (period + 1) * self.period_ms
         return end_ms / 1000 + max(
             self.closing_delay_s, min(3600, self.period_ms / 2000)
@@ -48,7 +49,7 @@ class Run:
         return max(0, int(time_s * 1000 - self.schedule_start_ms) // self.period_ms)
 
     def get_deletion_time_s(self, period: int) -> float:
-        """Returns when `period` leaves `retained(t)` of docs/protocol.md, without an extension."""
+        """Returns when `period` leaves `retained(t)` of docs/reference/protocol.md, without an extension."""
         period_s = self.period_ms / 1000
         return (
             self.schedule_start_ms / 1000
@@ -75,6 +76,8 @@ class Command:
     link_round_trip_s: float | None = None
     # False for a fetch that may be stale with a quorum, such as one of several mailboxes.
     is_success_expected: bool = True
+    # For a sync through its own proxy: the bytes that it sent on each connection.
+    uploaded_bytes: list[int] | None = None
 
     def get_option(self, name: str) -> str | None:
         if name not in self.arguments:

@@ -1,4 +1,4 @@
-"""Bounds on the time at which the servers delete a period, by "Periods" of docs/mixing.md."""
+"""Bounds on the time at which the servers delete a period, by "Periods" of docs/reference/mixing.md."""
 
 import itertools
 import math

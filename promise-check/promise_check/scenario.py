@@ -39,9 +39,15 @@ COMMON_RULES = [
     "exits",
     "interface",
     "threads",
+    "cover_warning",
 ]
-LOAD_RULES = ["load_reads", "load_outcomes", "load_service", "slot_stalls"]
-SLOT_S = 1
+LOAD_RULES = [
+    "load_reads",
+    "load_outcomes",
+    "load_service",
+    "accept_stalls",
+    "slot_stalls",
+]
 # Users for each send a second of the load, so that a mailbox gets under 10 records a second.
 USERS_PER_LOAD_RATE = 200
 
@@ -55,6 +61,7 @@ class Scenario:
     user_count: int = 4000
     period_s: int = 30 * 86_400
     record_difficulty: int = 32
+    slot_s: int = 1
 
 
 @dataclass(frozen=True)
@@ -66,6 +73,7 @@ class Options:
     server_count: int | None
     load_per_s: int
     base_port: int | None
+    slot_s: int | None
 
 
 class Context:
@@ -123,7 +131,7 @@ def record_scenario(scenario: Scenario, options: Options, directory: Path) -> Pa
         f"--users={user_count}",
         f"--period-s={scenario.period_s}",
         f"--record-difficulty={scenario.record_difficulty}",
-        f"--slot-s={SLOT_S}",
+        f"--slot-s={options.slot_s or scenario.slot_s}",
         *([f"--base-port={options.base_port}"] if options.base_port else []),
     )
     try:
@@ -131,7 +139,7 @@ def record_scenario(scenario: Scenario, options: Options, directory: Path) -> Pa
         run_workload(scenario, options, context)
     finally:
         cluster.stop()
-    evidence.record_lie_counts(cluster)
+    cluster.record_lie_counts(cluster.byzantine_servers)
     evidence.record_peer_blocks(cluster)
     evidence.scan_files(cluster, [item.address for item in context.workload.readers])
     return record_path
@@ -139,7 +147,8 @@ def record_scenario(scenario: Scenario, options: Options, directory: Path) -> Pa
 
 def run_workload(scenario: Scenario, options: Options, context: Context) -> None:
     cluster, workload = context.cluster, context.workload
-    schedule = cluster.read_network()["genesis"]["schedule"]
+    genesis = cluster.read_network()["genesis"]
+    schedule, parameters = genesis["schedule"], genesis["config"]["parameters"]
     load_rules = LOAD_RULES if options.load_per_s else []
     cluster.record.append(
         Run(
@@ -151,7 +160,8 @@ def run_workload(scenario: Scenario, options: Options, context: Context) -> None
             schedule["period_ms"],
             cluster.relay_addresses,
             [*COMMON_RULES, *scenario.required_rules, *load_rules],
-            SLOT_S,
+            parameters["slot_s"],
+            parameters["cover_per_mailbox_per_hour"],
         )
     )
     monitor = start_monitor(cluster)

@@ -35,8 +35,17 @@ class SocksProxy(socketserver.ThreadingTCPServer):
         self.allowed_destinations = allowed_destinations
         self.round_trip_s = round_trip_s
         self.bits_per_s = bits_per_s
+        # For each connection so far, the bytes that its client has sent.
+        self.uploaded_bytes: list[int] = []
+        self._lock = threading.Lock()
         self.address = f"127.0.0.1:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def add_connection(self) -> int:
+        """Returns the index of a new counter in `uploaded_bytes`."""
+        with self._lock:
+            self.uploaded_bytes.append(0)
+            return len(self.uploaded_bytes) - 1
 
 
 class SocksHandler(socketserver.BaseRequestHandler):
@@ -44,6 +53,7 @@ class SocksHandler(socketserver.BaseRequestHandler):
 
     def handle(self) -> None:
         with contextlib.suppress(OSError):
+            self._index = self.server.add_connection()
             host, port = self._read_destination()
             destination = f"{host}:{port}"
             self.server.record.append(ProxyConnection(time.time(), destination))
@@ -108,6 +118,8 @@ class SocksHandler(socketserver.BaseRequestHandler):
         delivery.start()
         with contextlib.suppress(OSError):
             while chunk := source.recv(CHUNK_SIZE):
+                if source is self.request:
+                    self.server.uploaded_bytes[self._index] += len(chunk)
                 time.sleep(8 * len(chunk) / self.server.bits_per_s)
                 chunks.put((time.monotonic() + self.server.round_trip_s / 2, chunk))
         chunks.put((time.monotonic() + self.server.round_trip_s / 2, b""))

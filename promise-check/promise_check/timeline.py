@@ -7,7 +7,7 @@ from statistics import median
 
 from .record import Fault, HostSample, Record, Run, ServerSample
 
-# docs/testing.md expects service from 5 s after the last excess fault until 1 s before the next.
+# docs/development/testing.md expects service from 5 s after the last excess fault until 1 s before the next.
 SERVICE_DELAY_S = 5
 MARGIN_S = 1
 STARVED_FSYNC_S = 0.5
@@ -36,6 +36,10 @@ class Timeline:
             fault.index for fault in self.faults if fault.action == "corrupt"
         }
         servers = range(run.server_count)
+        # Those that are honest at the end, the replacements of Byzantine servers included.
+        self.final_honest_servers = {
+            index for index in servers if not self.is_byzantine(index, math.inf)
+        }
         relays = range(len(run.relay_addresses))
         stopped = [self.list_stops("server", i, "kill pause isolate") for i in servers]
         faulty = [self._list_faulty_intervals(i, "kill pause isolate") for i in servers]
@@ -50,6 +54,10 @@ class Timeline:
         self._read_outages = add_margins(
             find_coverage(unreadable, run.server_count) + relay_outages
         )
+
+    def is_byzantine(self, index: int, time_s: float) -> bool:
+        intervals = self._list_byzantine_intervals(index)
+        return any(item.contains(time_s, time_s) for item in intervals)
 
     def is_service_expected(self, start_s: float, end_s: float) -> bool:
         """Returns whether the faults left a command no excuse to fail."""
@@ -115,8 +123,19 @@ class Timeline:
         return [
             Interval(stop.start_s, self.find_activation(index, stop.end_s))
             for stop in stops
-        ] + [
-            Interval(fault.time_s, math.inf)
+        ] + self._list_byzantine_intervals(index)
+
+    def _list_byzantine_intervals(self, index: int) -> list[Interval]:
+        """Each lasts until the end of the next replacement of server `index`."""
+        replacements = self.list_stops("server", index, "begin_replacement")
+        return [
+            Interval(
+                fault.time_s,
+                min(
+                    (x.end_s for x in replacements if x.start_s > fault.time_s),
+                    default=math.inf,
+                ),
+            )
             for fault in self.faults
             if (fault.action, fault.index) == ("corrupt", index)
         ]

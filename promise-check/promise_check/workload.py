@@ -37,6 +37,12 @@ def require_success(command: Command) -> Command:
     return command
 
 
+def require_acceptance(send: Command) -> None:
+    """A late receipt stops no scenario. The rule `availability` reports it."""
+    if not send.output.get("is_accepted"):
+        require_success(send)
+
+
 class Workload:
     """`readers` are the profiles that must have every message at the end."""
 

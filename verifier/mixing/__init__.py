@@ -1,1 +1,1 @@
-"""Audits a batch of mixing, as docs/mixing-proofs.md defines it."""
+"""Audits a batch of mixing, as docs/reference/mixing-proofs.md defines it."""

@@ -1,4 +1,4 @@
-"""Audits one batch of a batch file, whose fields docs/auditing.md lists."""
+"""Audits one batch of a batch file, whose fields docs/reference/auditing.md lists."""
 
 from collections import Counter
 from functools import partial

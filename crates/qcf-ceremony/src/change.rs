@@ -16,7 +16,7 @@ use crate::{
     Document, Error, OperatorKey, ShortDigest, SignedDescriptor,
     descriptor::validate_members,
     handover_size::check_handover_size,
-    usability::{check_config_size, check_handover_room, check_layouts_and_domains},
+    usability::{check_config_size, check_handover_capacity, check_layouts_and_domains},
 };
 
 /// Leaves 27 operators in different organizations time to approve, and new servers to copy the logs.
@@ -109,12 +109,12 @@ impl ChangeFile {
         )?;
         check_config_size(parameters, roster)?;
         let members = roster.members.iter().map(|member| &member.descriptor);
-        check_handover_room(parameters, current, members)?;
+        check_handover_capacity(parameters, current, members)?;
         if let Some(descriptors) = &self.proposal.descriptors {
             self.verify_members(descriptors, roster)?;
             // Only a roster that does not grow may keep parameters that exceed the limit.
             let is_larger = descriptors.len() > roster.members.len();
-            check_handover_room(parameters, current.filter(|_| !is_larger), descriptors)?;
+            check_handover_capacity(parameters, current.filter(|_| !is_larger), descriptors)?;
             check_handover_size(&self.proposal, roster, descriptors)?;
         }
         Ok(network)

@@ -18,7 +18,7 @@ use crate::{
     driver::run_ceremony,
     plan::Plan,
     save_network,
-    usability::{check_handover_room, check_layouts_and_domains},
+    usability::{check_handover_capacity, check_layouts_and_domains},
 };
 
 /// Everything in a network file except the keys that the ceremony generates. Whoever assembles it
@@ -106,7 +106,7 @@ impl Founding {
     /// file by the founding of an earlier release.
     pub fn check_usability(&self) -> Result<(), Error> {
         check_layouts_and_domains(&self.parameters, None, 0)?;
-        check_handover_room(&self.parameters, None, &self.list_descriptors())
+        check_handover_capacity(&self.parameters, None, &self.list_descriptors())
     }
 
     /// A founding that has completed in `keys` creates no new network: joining it restores the file.

@@ -39,6 +39,8 @@ const NETWORK_FILE: &str = "network.toml";
 const RESTORE_FILE: &str = "restore";
 const ROSTER_DIRECTORY: &str = "rosters";
 const VOTE_DIRECTORY: &str = "votes";
+/// The vote journal keeps it beside its directory.
+const VOTE_SEQUENCE_FILE: &str = "votes.sequence";
 const VOTE_NETWORK_FILE: &str = "network-id";
 
 #[derive(Clone, Debug)]
@@ -206,7 +208,11 @@ impl KeyDirectory {
                 attempt.erase()?;
             }
         }
-        Ok(())
+        // A server without the keys of any roster can use no share of a mixing key.
+        match self.list_attempts(|_| true)?.is_empty() {
+            true => self.erase_mixing_shares(|_| true),
+            false => Ok(()),
+        }
     }
 
     /// Fails if the server could not erase the files of a ceremony. It takes the owner of the identity
@@ -328,11 +334,13 @@ impl KeyDirectory {
     }
 
     /// Fails if a server has run with this directory in a network that the founding `plan` did not
-    /// create. Its vote journal and transitions would stop the new network.
+    /// create. Its vote journal, restore mark and transitions would stop the new network.
     pub(crate) fn check_founding(&self, plan: &Plan) -> Result<(), Error> {
         let is_present = |path: PathBuf| path.try_exists().map_err(Error::wrap_io(&path));
-        let has_served =
-            is_present(self.get_vote_directory())? || is_present(self.path.join(NETWORK_FILE))?;
+        let mut has_served = false;
+        for name in [VOTE_DIRECTORY, VOTE_SEQUENCE_FILE, RESTORE_FILE, NETWORK_FILE] {
+            has_served |= is_present(self.path.join(name))?;
+        }
         if has_served && !is_present(self.get_attempt_path(0, plan.id))? {
             return Err(Error::Invalid(format!(
                 "key_directory {} belongs to another network or to a later roster; a new network \

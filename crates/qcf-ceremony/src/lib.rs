@@ -1,7 +1,7 @@
 //! The key directory, the key generation ceremony and the change files of qcf.
 //!
 //! [`Founding::join`] generates the master key among the servers, without a dealer or a coordinator.
-//! Running servers reshare it through the ledger, once a [`ChangeFile`] is approved. `docs/ceremony.md`
+//! Running servers reshare it through the ledger, once a [`ChangeFile`] is approved. `docs/reference/key-ceremony.md`
 //! describes the protocol and the files.
 
 mod attempt;

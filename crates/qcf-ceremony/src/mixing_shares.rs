@@ -24,6 +24,7 @@ impl KeyDirectory {
 
     /// Overwrites and removes the shares whose number `is_unused`, and what an interrupted write left.
     pub fn erase_mixing_shares(&self, is_unused: impl Fn(u64) -> bool) -> Result<(), Error> {
+        let _lock = self.acquire_lock()?;
         let directory = self.get_mixing_directory();
         for path in list_directory(&directory).map_err(Error::wrap_io(&directory))? {
             let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());

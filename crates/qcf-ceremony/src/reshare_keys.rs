@@ -98,8 +98,13 @@ impl KeyDirectory {
         };
         let public_key = &current.members[usize::from(index)].signing_key;
         let retained = self.get_attempt(current.version, RETAINED_NAME);
-        if omit_damaged(retained.load_signing_key())?.is_none() {
-            let Some(key) = self.search_signing_key(public_key)? else { return Ok(None) };
+        let stored = retained.load_signing_key();
+        let is_damaged = stored.is_err();
+        if omit_damaged(stored)?.is_none() {
+            // The damage may be that of one read, and the file holds no share.
+            let Some(key) = self.search_signing_key(public_key)? else {
+                return Ok(is_damaged.then_some(retained));
+            };
             self.create_attempt(current.version, RETAINED_NAME)?.store_signing_key(&key)?;
         }
         Ok(Some(retained))

@@ -25,12 +25,13 @@ const TYPICAL_OTHER_PARAMETER_BYTES: usize = 4096;
 
 /// Returns how many desks of a typical length fit in all layouts together.
 pub fn estimate_desk_limit(server_count: usize) -> usize {
-    let room = compute_parameter_room(std::iter::repeat_n(TYPICAL_DESCRIPTOR_BYTES, server_count));
-    room.saturating_sub(TYPICAL_OTHER_PARAMETER_BYTES) / TYPICAL_DESK_BYTES
+    let capacity =
+        compute_parameter_capacity(std::iter::repeat_n(TYPICAL_DESCRIPTOR_BYTES, server_count));
+    capacity.saturating_sub(TYPICAL_OTHER_PARAMETER_BYTES) / TYPICAL_DESK_BYTES
 }
 
 /// Returns the bytes that a handover to members with `descriptor_sizes` leaves to the parameters.
-fn compute_parameter_room(descriptor_sizes: impl Iterator<Item = usize>) -> usize {
+fn compute_parameter_capacity(descriptor_sizes: impl Iterator<Item = usize>) -> usize {
     let member_sizes = descriptor_sizes.map(|size| HANDOVER_BYTES_PER_MEMBER + 2 * size);
     MAX_CHANGE_SIZE.saturating_sub(HANDOVER_FIXED_BYTES + member_sizes.sum::<usize>())
 }
@@ -81,7 +82,7 @@ pub(crate) fn check_config_size(parameters: &Parameters, roster: &Roster) -> Res
 /// A handover to `members` holds the parameters, and must fit the limit of a change. A proposal that
 /// adds no desks to the `current` parameters passes, since the next change can undo all else. A layout
 /// without desks does not count, since removing the desks takes one.
-pub(crate) fn check_handover_room<'a>(
+pub(crate) fn check_handover_capacity<'a>(
     parameters: &Parameters,
     current: Option<&Parameters>,
     members: impl IntoIterator<Item = &'a Descriptor>,
@@ -91,7 +92,7 @@ pub(crate) fn check_handover_room<'a>(
         layouts.map(|layout| codec::encode(layout).len()).sum()
     };
     let size = codec::encode(parameters).len() - measure_layouts(parameters, false);
-    let limit = compute_parameter_room(members.into_iter().map(|it| codec::encode(it).len()));
+    let limit = compute_parameter_capacity(members.into_iter().map(|it| codec::encode(it).len()));
     let adds_desks = |current| measure_layouts(parameters, true) > measure_layouts(current, true);
     if size > limit && current.is_none_or(adds_desks) {
         return Err(Error::Invalid(format!(
@@ -119,15 +120,17 @@ mod tests {
             ceremony_address: address,
             ..network.get_config().roster.members[0].descriptor.clone()
         };
-        let has_room = |desk_count: usize, layout_count: usize| {
+        let has_capacity = |desk_count: usize, layout_count: usize| {
             let create_desk = |index| Address::parse(&format!("{index:014}@news.example")).unwrap();
             let desks = (0..desk_count).map(create_desk).collect();
             let layouts = vec![Layout { first_period: 0, mailbox_bits: 13, desks }; layout_count];
             let parameters = Parameters { layouts, ..Parameters::new(13) };
-            check_handover_room(&parameters, None, [&descriptor; 40]).is_ok()
+            check_handover_capacity(&parameters, None, [&descriptor; 40]).is_ok()
         };
         let limit = estimate_desk_limit(40);
-        assert!(has_room(limit, 1) && has_room(limit / 2, 2) && !has_room(limit + 200, 1));
-        assert!(has_room(1000, MAX_LAYOUT_COUNT));
+        assert!(
+            has_capacity(limit, 1) && has_capacity(limit / 2, 2) && !has_capacity(limit + 200, 1)
+        );
+        assert!(has_capacity(1000, MAX_LAYOUT_COUNT));
     }
 }

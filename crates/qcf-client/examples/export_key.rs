@@ -1,4 +1,4 @@
-//! Prints the identity key of one period in hexadecimal, for the verifier of `docs/auditing.md`.
+//! Prints the identity key of one period in hexadecimal, for the verifier of `docs/reference/auditing.md`.
 //!
 //! After a revocation it is that of the latest generation, which goes to standard error.
 //!

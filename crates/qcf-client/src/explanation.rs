@@ -10,7 +10,8 @@ use qcf_protocol::{Network, version::WIRE_VERSION};
 pub use self::{
     hidden_characters::{HiddenCharacters, find_hidden_characters},
     retention::{
-        describe_codename, describe_empty_restore, describe_reply_retention, describe_search,
+        describe_codename, describe_empty_restore, describe_pending_backups,
+        describe_reply_retention, describe_search,
     },
 };
 use crate::{
@@ -240,6 +241,10 @@ pub fn describe_outage(error: &TimeoutError) -> &'static str {
                     "The network uses an earlier protocol version than this qcf: its operators must upgrade it."
                 }
             }
+        }
+        Some(LastFault::Link(ErrorKind::RelayOutdated { .. })) => {
+            "The network uses an earlier protocol version than this qcf: its operators must upgrade it. \
+             If they have, a firewall is blocking this device."
         }
         Some(LastFault::Link(ErrorKind::DialRefused(_))) => DIAL_REFUSAL_TEXT,
         Some(LastFault::Link(ErrorKind::RelayOverloaded)) => OVERLOAD_TEXT,

@@ -54,7 +54,8 @@ pub use self::{
     },
     read::{
         Completeness, Content, Decryptor, FetchOptions, FetchProgress, FetchReport, KeyStatus,
-        Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, PartPosition, WatchEvent,
+        Keyring, Mailbox, MailboxRead, MailboxState, MailboxStatus, PartPosition,
+        RequestGenerations, WatchEvent,
     },
     send::{
         AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftConflict,

@@ -2,7 +2,7 @@
 //!
 //! The penalties follow from the finalized chain alone: a view counts against its leader only if
 //! the chain skips it. While honest servers reach each other within `round_trip_ms`, the timeouts
-//! cover every delay that Byzantine servers can add (`docs/architecture.md`), so an honest leader's view is not
+//! cover every delay that Byzantine servers can add (`docs/development/architecture.md`), so an honest leader's view is not
 //! skipped. On a slower network it may be, so at most f servers are ever excluded. Servers that
 //! disagree on a leader lose that view and nothing else.
 

@@ -13,7 +13,7 @@ pub struct Tuning {
     pub dissemination: Dissemination,
 }
 
-/// Who receives votes and certificates. `journal/vote-routing.md` has the measurements.
+/// Who receives votes and certificates. `journal/decisions/vote-routing.md` has the measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum VoteRouting {
@@ -32,7 +32,7 @@ pub enum VoteRouting {
     Collectors,
 }
 
-/// How records reach the voters. `journal/dissemination.md` has the measurements.
+/// How records reach the voters. `journal/decisions/dissemination.md` has the measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Dissemination {
@@ -75,7 +75,7 @@ impl Timeouts {
     }
 
     /// A leader is blamed if its view is not final after this long. An honest leader needs 5.75 round
-    /// trips at most, but at 6, overloaded servers blamed many (`journal/leader-timing.md`).
+    /// trips at most, but at 6, overloaded servers blamed many (`journal/decisions/leader-timing.md`).
     pub fn get_finalization_timeout(&self) -> Duration {
         self.scale(10.0)
     }

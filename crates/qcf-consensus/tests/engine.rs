@@ -89,7 +89,7 @@ fn unrequested_resolver_response_does_not_hide_the_same_certificate() {
 }
 
 /// Four peers vote to finalize, and lack one vote. The faulty ones complete the certificate and show it
-/// only to this server, before its vote. See `journal/bug-stall-2.md`.
+/// only to this server, before its vote. See `journal/bugs/fixed/server/stall-2.md`.
 #[test]
 fn finalization_from_a_faulty_peer_does_not_keep_the_other_peers_from_theirs() {
     let is_sent_to_peer = |channel| {

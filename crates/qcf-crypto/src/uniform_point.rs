@@ -1,6 +1,6 @@
 //! An encoding of G1 points in which every 48 bytes are a point, and a random point is random bytes.
 //!
-//! `docs/mixing-proofs.md` specifies it. A compressed point would tell a real row from cover.
+//! `docs/reference/mixing-proofs.md` specifies it. A compressed point would tell a real row from cover.
 
 use blstrs::{G1Affine, G1Projective, Scalar};
 use crypto_bigint::{NonZero, U384};

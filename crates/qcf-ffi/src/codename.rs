@@ -17,6 +17,9 @@ pub struct RestoreResult {
     /// Whether these words are now the profile's codename, under which it will back up every later
     /// request to any address. Tell the user.
     pub is_codename_adopted: bool,
+    /// A fresh restore has found every backup that the servers accepted before this agreed time. A later
+    /// backup may still be on its way, and a later call finds it. Tell the user, whatever was found.
+    pub complete_until_ms: u64,
 }
 
 #[uniffi::export]
@@ -61,6 +64,7 @@ impl Client {
             request_ids: encode_ids(&report.request_ids),
             has_other_codename: report.has_other_codename,
             is_codename_adopted: report.is_codename_adopted,
+            complete_until_ms: report.complete_until_ms,
         })
     }
 }

@@ -33,8 +33,8 @@ pub struct FetchReport {
     /// That of `completeness`.
     pub key_status: Option<KeyStatus>,
     pub bytes_received: u64,
-    /// Whether a congested relay has deferred this sync. Ask for a wake-up at
-    /// `completeness.next_sync_ms`; no relay can defer the next call.
+    /// Whether a congested relay has deferred this sync. Ask for a wake-up in
+    /// `completeness.next_sync_ms - time_ms`; no relay can defer the next call.
     #[uniffi(default = false)]
     pub is_deferred: bool,
     /// Present for a sync.
@@ -108,9 +108,9 @@ impl Client {
     }
 
     /// Like `fetch` for the own mailbox and the reply mailboxes that are due. Call it at each
-    /// wake-up, and ask for the next one at `completeness.next_sync_ms`.
+    /// wake-up, and ask for the next one in `completeness.next_sync_ms - time_ms`.
     ///
-    /// It also makes one upload, which is a note of `queue_draft` or padding. Give it 10 s at least, and never
+    /// It also makes one upload, which is a note of `queue_draft` or padding. Give it 15 s at least, and never
     /// let the time of a sync depend on the queue or on when the last one returned.
     #[uniffi::method(default(time_budget_ms = None, listener = None, message_listener = None))]
     pub async fn sync(

@@ -1,7 +1,7 @@
 //! The qcf client library for Kotlin, Swift and Python, through UniFFI.
 //!
 //! This crate only converts types and moves calls to a tokio runtime; all logic is in `qcf-client`.
-//! Its doc comments become those of the generated sources. `docs/bindings.md` is the guide.
+//! Its doc comments become those of the generated sources. `docs/users/bindings.md` is the guide.
 
 mod client;
 mod codename;

@@ -41,6 +41,9 @@ pub struct Message {
     /// `sender`. Warn the user: whoever holds that device may have written it.
     #[uniffi(default = None)]
     pub revoked_sender: Option<String>,
+    /// Set in place of `is_follow_up` if a revoked device may have written it. Warn the user.
+    #[uniffi(default = false)]
+    pub is_unverified_follow_up: bool,
 }
 
 /// What a follow-up answers, by the word of its sender.
@@ -183,6 +186,7 @@ impl From<qcf_client::Message> for Message {
             time_ms: message.time_ms,
             thread_id: message.thread_id.map(|id| id.to_string()),
             is_follow_up: message.is_follow_up,
+            is_unverified_follow_up: message.is_unverified_follow_up,
             answered_reply: message.answered_reply.map(|reply| match reply {
                 qcf_client::AnsweredReply::Own(id) => AnsweredReply::Own { id: id.to_string() },
                 qcf_client::AnsweredReply::Other => AnsweredReply::Other,

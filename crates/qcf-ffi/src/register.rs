@@ -246,7 +246,10 @@ fn notify_listener(listener: &dyn RegisterListener, event: Event) {
             valid_share_count: progress.valid_share_count as u32,
             description: match progress.email_refusal {
                 Some(reason) => format!("{progress}; a server refused the email: {reason}"),
-                None => progress.to_string(),
+                None => match progress.describe_awaited_servers() {
+                    Some(text) => format!("{progress}; {text}"),
+                    None => progress.to_string(),
+                },
             },
             email_refusal: progress.email_refusal.map(|reason| reason.to_string()),
         }),

@@ -1,4 +1,4 @@
-//! Load generation, fault injection and history checks for qcf. docs/lab.md is the manual.
+//! Load generation, fault injection and history checks for qcf. docs/development/lab.md is the manual.
 
 mod audit;
 mod byzantine;

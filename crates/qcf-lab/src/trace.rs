@@ -87,7 +87,7 @@ pub struct ReferencePhones {
     pub link: PhoneLink,
 }
 
-/// Makes the send rate react to latency: see docs/lab.md.
+/// Makes the send rate react to latency: see docs/development/lab-formats.md.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ramp {
     pub step_s: u64,

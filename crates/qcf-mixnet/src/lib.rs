@@ -1,6 +1,6 @@
 //! Proven shuffles, threshold decryption and key generation for qcf, without I/O or a clock.
 //!
-//! `docs/mixing-proofs.md` specifies every byte. In the order of use:
+//! `docs/reference/mixing-proofs.md` specifies every byte. In the order of use:
 //!
 //! 1. A [`Dkg`] gives everyone a [`KeySet`], and each server its [`KeyShares`].
 //! 2. A sender encodes a [`RowPlaintext`] and seals it with a [`SealingSecret`]. Voters verify the

@@ -22,6 +22,7 @@ pub enum BlockKind {
     PackedSent,
     InboxIndex,
     InboxSegment,
+    HeldPages,
 }
 
 /// The stored form of a value that spans consecutive blocks: its block count, and its encoding.
@@ -55,6 +56,7 @@ impl BlockKind {
             Self::PackedState => 4,
             Self::PackedSent => 16,
             Self::InboxIndex | Self::InboxSegment => 1,
+            Self::HeldPages => 0,
         }
     }
 }

@@ -115,7 +115,7 @@ mod tests {
         storage.write(write).unwrap();
     }
 
-    /// See `journal/bug-layout-1.md`.
+    /// See `journal/bugs/fixed/client/layout-1.md`.
     #[test]
     fn idle_connection_follows_the_first_rewrite_of_a_file_of_an_earlier_release() {
         let directory = tempfile::tempdir().unwrap();

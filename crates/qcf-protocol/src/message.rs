@@ -113,6 +113,11 @@ impl Request {
         }
     }
 
+    /// Returns whether this is the upload of a sync, with envelopes or without.
+    pub fn is_sync_upload(&self) -> bool {
+        matches!(self, Self::Mixing(request) if matches!(**request, MixingRequest::Upload(_)))
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         match self {
             Self::Registration(_) => {
@@ -121,9 +126,7 @@ impl Request {
             Self::SubmitChange(_) => {
                 encode_padded(self, REGISTRATION_REQUEST_SIZE, REGISTRATION_REQUEST_SIZE)
             }
-            Self::Mixing(request) if matches!(**request, MixingRequest::Upload(_)) => {
-                encode_padded(self, UPLOAD_SIZE, UPLOAD_SIZE)
-            }
+            _ if self.is_sync_upload() => encode_padded(self, UPLOAD_SIZE, UPLOAD_SIZE),
             _ => encode_padded(self, REQUEST_SIZE, REQUEST_SIZE),
         }
     }

@@ -1,12 +1,15 @@
 //! Threads: the token with which a follow-up shows that it is from the sender of an earlier request.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::{Digest, hash::hash_labeled};
+use qcf_crypto::{
+    Digest,
+    hash::{derive_key, hash_labeled},
+};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     Address, FormatError, Plaintext, RecordKind, codec::check_size, constants::MAX_NOTE_SIZE,
-    record::TRAILER_SIZE,
+    record::TRAILER_SIZE, reply::SessionKey,
 };
 
 const TOKEN_SIZE: usize = 16;
@@ -19,13 +22,15 @@ pub const MAX_TAGGED_NOTE_SIZE: usize = MAX_FOLLOW_UP_NOTE_SIZE - TRAILER_SIZE;
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 pub struct ThreadToken(pub(crate) [u8; TOKEN_SIZE]);
 
-/// The start of the id of the reply that a follow-up answers.
+/// Names the reply that a follow-up answers. Only the source and the replying device can compute it, so
+/// it proves more than the [`ThreadToken`], which every device of the recipient knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplyTag([u8; TRAILER_SIZE]);
 
 impl ReplyTag {
-    pub fn new(reply_id: &Digest) -> Self {
-        Self(std::array::from_fn(|index| reply_id.0[index]))
+    pub fn new(session_key: &SessionKey) -> Self {
+        let key = derive_key("qcf-v3-answered-reply", session_key.as_bytes(), &[]);
+        Self(std::array::from_fn(|index| key[index]))
     }
 
     /// Returns `None` if the note of `follow_up` left no room for a tag, or its sender set none.

@@ -115,7 +115,7 @@ fn note_and_address_share_97_bytes() {
     assert_eq!(result, Err(NoteTooLong::Address));
 }
 
-/// Assembles the bytes as `docs/registration.md` lists them.
+/// Assembles the bytes as `docs/reference/registration.md` lists them.
 #[test]
 fn token_message_and_certificate_follow_the_documented_formats() {
     let fixture = Fixture::new();

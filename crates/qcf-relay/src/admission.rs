@@ -3,7 +3,7 @@
 //!
 //! While a delay stays above its target, the requests in progress are limited, and the limit
 //! follows the delay. A limit on concurrency, unlike one on rate, slows arrivals by itself as soon
-//! as a queue grows, so it is stable although the delay is measured late (`journal/overload.md`).
+//! as a queue grows, so it is stable although the delay is measured late (`journal/decisions/overload.md`).
 
 use std::time::Duration;
 
@@ -95,17 +95,17 @@ impl Admission {
     pub fn admit_request(&self, class: RequestClass) -> Option<Permit<'_>> {
         let mut state = self.state.lock();
         if class.is_first {
-            let (has_room, reserved_count) = match (class.kind, state.queue.is_empty()) {
+            let (has_capacity, reserved_count) = match (class.kind, state.queue.is_empty()) {
                 (RequestKind::Stream, is_empty) => {
-                    (is_empty && state.has_room(1.0), RESERVED_READ_REQUEST_COUNT)
+                    (is_empty && state.has_capacity(1.0), RESERVED_READ_REQUEST_COUNT)
                 }
                 _ if state.overload_update_count < REFUSAL_UPDATE_COUNT => {
                     (true, RESERVED_REQUEST_COUNT)
                 }
-                (_, true) => (state.has_room(1.0), RESERVED_REQUEST_COUNT),
-                (_, false) => (state.has_room(QUEUE_BYPASS_FACTOR), RESERVED_REQUEST_COUNT),
+                (_, true) => (state.has_capacity(1.0), RESERVED_REQUEST_COUNT),
+                (_, false) => (state.has_capacity(QUEUE_BYPASS_FACTOR), RESERVED_REQUEST_COUNT),
             };
-            has_room.then(|| state.add_operation(reserved_count))?;
+            has_capacity.then(|| state.add_operation(reserved_count))?;
         }
         state.request_count += 1;
         state.peak_load = state.peak_load.max(state.get_load());
@@ -214,7 +214,7 @@ impl Admission {
 
 impl State {
     /// Returns whether another operation may start while the load is below `factor` times the limit.
-    fn has_room(&self, factor: f64) -> bool {
+    fn has_capacity(&self, factor: f64) -> bool {
         self.operation_count < self.min_operations_per_update
             || self.limit.is_none_or(|limit| self.get_load() < factor * limit)
     }
@@ -227,7 +227,7 @@ impl State {
 
     fn admit_queued_reads(&mut self) {
         while !self.is_outage
-            && self.has_room(1.0)
+            && self.has_capacity(1.0)
             && let Some(read) = self.queue.pop()
         {
             if read.send(()).is_ok() {

@@ -1,7 +1,7 @@
 //! What a server keeps in its data directory: mailbox logs in a [`Store`], and the blocks that are
 //! newer than the store's last snapshot in a [`BlockLog`].
 //!
-//! Every call is synchronous, and the crate starts no thread. `docs/storage.md` gives the formats.
+//! Every call is synchronous, and the crate starts no thread. `docs/development/storage.md` gives the formats.
 
 mod block_log;
 pub mod checksum;

@@ -18,7 +18,7 @@ pub struct KeyFiles {
     pub transitions: Vec<CompactTransition>,
     /// The keys of the roster versions below this one have been erased.
     pub first_version: u32,
-    /// Unreadable roster keys load as absent ones.
+    /// Unreadable roster keys and signing keys load as absent ones.
     pub is_unreadable: bool,
     pub pending: Option<PendingHandover>,
     /// What the server has stored for reshares in the ledger.
@@ -102,7 +102,7 @@ impl KeySource for SimulatedKeys {
     ) -> anyhow::Result<Option<multisig::SigningKey>> {
         let files = self.files.lock();
         let mut keys = files.signing_keys.iter().chain([&self.keys.signing_key]);
-        Ok(keys.find(|key| key.get_public_key() == *public_key).cloned())
+        Ok(keys.find(|key| !files.is_unreadable && key.get_public_key() == *public_key).cloned())
     }
 
     fn has_saved_keys(&self, roster: &Roster) -> anyhow::Result<bool> {

@@ -1,6 +1,6 @@
 //! A seeded simulation of real replicas and clients. The replicas run on the
 //! deterministic runtime, with the hardware, the network, the clocks and the power under the test's
-//! control. `docs/simulation.md` describes the model.
+//! control. `docs/development/testing.md` describes the model.
 //!
 //! Only tests may depend on this crate: it installs a global allocator.
 #![cfg(feature = "simulation")]

@@ -22,11 +22,11 @@ Exit codes:
   1  failed, including a receipt that does not verify
   2  bad arguments or input; nothing was sent
   3  refused: the write will never appear
-  4  unknown: the write is in the outbox, and has no receipt yet
+  4  accepted or unknown: the write is in the outbox, and has no receipt yet
   5  the fetch is valid but stale";
 
 /// The command and the options that release 0.3 had for its separate mixes.
-const REMOVED_ARGUMENTS: [&str; 5] = ["mix", "--mix", "--remove-mix", "--mixes", "--probe-mixes"];
+const REMOVED_ARGUMENTS: [&str; 4] = ["mix", "--mix", "--remove-mix", "--probe-mixes"];
 
 /// Reach someone over an anonymity network knowing only an email address.
 #[derive(Parser)]
@@ -102,6 +102,6 @@ fn describe_removed_argument(error: &clap::Error) -> Option<String> {
     let name = name.map(ToString::to_string).filter(|it| REMOVED_ARGUMENTS.contains(&&**it))?;
     Some(format!(
         "`{name}` has been removed with the separate mixes, since the servers mix; for a network that \
-         still lists mixes, follow \"Upgrade from 0.3\" in docs/operations.md"
+         still lists mixes, follow \"Upgrade from 0.3\" in docs/operators/operations.md"
     ))
 }

@@ -14,8 +14,8 @@ pub const WIPE_CAVEAT: &str = "Flash storage, snapshots and backups may keep cop
 const SHORT_ID_LENGTH: usize = 8;
 /// Too many digits to match by generating device keys.
 const DEVICE_ID_LENGTH: usize = 32;
-const REVOKED_DEVICE_TEXT: &str = "It is revoked, and opens no request that was sent after that. It \
-    can still read and answer the earlier ones.";
+const REVOKED_DEVICE_TEXT: &str = "It is revoked, and opens no request that was sent after the \
+    revocation. It can still read and answer the earlier ones.";
 pub const UNKNOWN_DEVICE_ADVICE: &str = "If it is yours or a colleague's, its own list of devices \
     shows the same id, also after a renewal, which adds one. If not, secure the email account, and then revoke it.";
 
@@ -76,7 +76,7 @@ pub fn describe_warning(warning: &Warning) -> String {
         Mailbox::Own | Mailbox::NoticeArchive | Mailbox::Desk(_) => {
             "Messages to your address".to_owned()
         }
-        Mailbox::Random(_) => "Replies to your requests".to_owned(),
+        Mailbox::Random(_) | Mailbox::Shared(_) => "Replies to your requests".to_owned(),
         Mailbox::Reply(id) => format!("Replies to your request {}", format_short_id(&id)),
     };
     let periods = match warning.periods.len() {
@@ -167,8 +167,13 @@ pub fn describe_notice(message: &Message) -> Option<String> {
     })
 }
 
-/// Returns `None` unless `message` is a named request from a revoked device.
+/// Returns `None` unless `message` is a named request or a follow-up that a revoked device may have sent.
 pub fn describe_revoked_sender(message: &Message) -> Option<String> {
+    if message.is_unverified_follow_up {
+        let text = "It claims to continue this thread, but a revoked device knows the thread. Whoever \
+            holds that device may have written it, and would read your reply.";
+        return Some(text.to_owned());
+    }
     Some(format!(
         "It names {}, but comes from a device that the owner of that address has revoked. Whoever \
          holds that device may have written it, and would read your reply.",

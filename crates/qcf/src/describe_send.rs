@@ -29,15 +29,19 @@ pub fn describe_restored_outcomes<'a>(
 }
 
 /// Returns what the user should confirm before the page sends `draft`.
-pub fn describe_doubts(client: &Client, draft: &Draft, allows_empty_note: bool) -> Option<String> {
+pub fn describe_send_warnings(
+    client: &Client,
+    draft: &Draft,
+    allows_empty_note: bool,
+) -> Option<String> {
     // A profile that cannot be read fails the send itself.
     let get_instruction = |_: &Digest| "Its entry under Sent has a button for that.".to_owned();
     let network = client.get_core().get_network();
     let offer = describe_unknown_copy(client.get_profile(), draft, get_instruction, &network)
         .ok()
         .flatten();
-    let doubts = describe_input_doubts(client, draft, allows_empty_note);
-    offer.into_iter().chain(doubts).reduce(|offer, doubts| format!("{offer} {doubts}"))
+    let warnings = describe_input_warnings(client, draft, allows_empty_note);
+    offer.into_iter().chain(warnings).reduce(|offer, warnings| format!("{offer} {warnings}"))
 }
 
 /// Returns what to confirm if an entry without a receipt has the note of `draft`. `get_instruction` says how
@@ -55,7 +59,7 @@ pub fn describe_unknown_copy(
 
 /// Returns what looks mistyped in `draft`, and whether it would deliver a saved note twice or take
 /// several records.
-pub fn describe_input_doubts(
+pub fn describe_input_warnings(
     client: &Client,
     draft: &Draft,
     allows_empty_note: bool,

@@ -7,6 +7,7 @@ from ..history import History, has_warning
 from ..period_files import ID_PREFIX_LENGTH, format_log
 from ..record import Command, Disk, Json, ServerSample
 from ..verdict import Verdict
+from .missing_receipts import is_missing_receipt_excused
 
 
 def check_acceptances(history: History, verdict: Verdict) -> None:
@@ -22,10 +23,14 @@ def check_acceptances(history: History, verdict: Verdict) -> None:
                 f"{subject} has the signers {sorted(signers)}",
             )
         if command.profile not in history.departed_profiles:
-            end_s = outboxes.get(command.profile, command).end_s
+            outbox = outboxes.get(command.profile, command)
             verdict.expect(
                 entry["id"] in history.saved_records
-                or entry["period"] < history.retention.get_first_required_period(end_s),
+                or any(
+                    is_missing_receipt_excused(history, outbox, listed)
+                    for listed in outbox.output.get("entries", [])
+                    if listed["id"] == entry["id"]
+                ),
                 command.end_s,
                 f"{subject} got no receipt",
             )
@@ -94,12 +99,14 @@ def check_interrupted_sends(history: History, verdict: Verdict) -> None:
         ):
             continue
         outbox, note = outboxes[send.profile], send.get_option("--note")
-        first_period = history.retention.get_first_required_period(outbox.end_s)
         is_sent = any(
             entry["id"] == send.output["id"]
             and (
                 entry["outcome"] == "saved"
-                or (entry["outcome"] == "unknown" and entry["period"] < first_period)
+                or (
+                    entry["outcome"] == "unknown"
+                    and is_missing_receipt_excused(history, outbox, entry)
+                )
             )
             for entry in outbox.output["entries"]
         )
@@ -118,7 +125,8 @@ def check_interrupted_sends(history: History, verdict: Verdict) -> None:
 def check_batches(history: History, verdict: Verdict) -> None:
     """Once the sends have ended, every honest server finishes all batches."""
     last_samples = {sample.index: sample for sample in list_honest_samples(history)}
-    for sample in last_samples.values():
+    for index in history.timeline.final_honest_servers & set(last_samples):
+        sample = last_samples[index]
         verdict.expect(
             not sample.unfinished_batch_count,
             sample.time_s,
@@ -145,7 +153,8 @@ def list_honest_samples(history: History) -> list[ServerSample]:
     return [
         sample
         for sample in history.record.select(ServerSample)
-        if sample.state and sample.index not in history.timeline.byzantine_servers
+        if sample.state
+        and not history.timeline.is_byzantine(sample.index, sample.time_s)
     ]
 
 

@@ -1,4 +1,4 @@
-"""P1 and P2 for a profile that has only a codename, as docs/codenames.md describes."""
+"""P1 and P2 for a profile that has only a codename, as docs/users/codenames.md describes."""
 
 from pathlib import Path
 

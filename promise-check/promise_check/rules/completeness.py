@@ -12,7 +12,7 @@ from ..period_files import format_log
 from ..record import Command, Disk
 from ..verdict import Verdict
 
-# docs/reading.md: a sync reads a reply mailbox at most this long after its last check.
+# docs/reference/reading.md: a sync reads a reply mailbox at most this long after its last check.
 MAX_DUE_DELAY_S = 24 * 3600
 
 
@@ -61,7 +61,7 @@ def check_prefixes(history: History, verdict: Verdict) -> None:
 
 
 def is_promised(message: ExpectedMessage, fetch: Command) -> bool:
-    """Applies the table of `fresh` in docs/reading.md."""
+    """Applies the table of `fresh` in docs/reference/reading.md."""
     if message.record.saved_s >= fetch.start_s:
         return False
     if request_id := fetch.get_option("--request"):

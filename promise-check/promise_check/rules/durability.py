@@ -80,8 +80,7 @@ def check_positions(history: History, verdict: Verdict) -> None:
 
 def check_final_disks(history: History, verdict: Verdict) -> None:
     disks = [disk for disk in history.record.select(Disk) if disk.is_final]
-    honest = set(range(history.run.server_count)) - history.timeline.byzantine_servers
-    unread = honest - {disk.index for disk in disks}
+    unread = history.timeline.final_honest_servers - {disk.index for disk in disks}
     end_s = history.commands[-1].end_s
     verdict.expect(not unread, end_s, f"the disks of servers {unread} were not read")
     for disk in disks:

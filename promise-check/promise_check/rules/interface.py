@@ -1,4 +1,4 @@
-"""Each command keeps the contract of docs/client.md, and the scenario ran to its end."""
+"""Each command keeps the contract of docs/users/client.md, and the scenario ran to its end."""
 
 from ..history import History
 from ..record import ScenarioError

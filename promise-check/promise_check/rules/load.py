@@ -10,7 +10,7 @@ from ..period_files import ID_PREFIX_LENGTH, format_log
 from ..record import Disk
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
-from .service import STALL_LIMIT_S
+from .service import STALL_LIMIT_S, Attempt, expect_short_gaps
 from .writes import TIMEOUTS_S, collect_logged_id_prefixes
 
 # A batch must also get past the silent servers whose turn comes first.
@@ -84,6 +84,18 @@ def check_outcomes(history: History, verdict: Verdict) -> None:
                 start_s,
                 f"{subject} got no receipt: {operation.error}",
             )
+
+
+def check_acceptance_stalls(history: History, verdict: Verdict) -> None:
+    """Acceptances wait for no slot, so their gaps show the stalls of agreement alone."""
+    attempts = [
+        Attempt(send.start_s, send.upload["end_s"], send.upload["is_accepted"])
+        if send.upload
+        else Attempt(send.start_s, send.end_s, False)
+        for send in history.load
+        if send.name == "send"
+    ]
+    expect_short_gaps(history, verdict, "acceptance", attempts)
 
 
 def check_slot_stalls(history: History, verdict: Verdict) -> None:

@@ -8,6 +8,22 @@ from ..verdict import Verdict
 
 MIN_PAIR_COUNT = 100
 MAX_STANDARD_ERRORS = 5
+# The bound of P9 holds from this mean cover of a mailbox in a batch on.
+REQUIRED_COVER_MEAN = 8
+
+
+def check_cover_warnings(history: History, verdict: Verdict) -> None:
+    """A send has a `privacy_warning` exactly if the network adds too little cover."""
+    cover_mean = history.run.cover_per_mailbox_per_hour * history.run.slot_s / 3600
+    for send in history.list_results("send", "send --queue", "reply"):
+        if "privacy_warning" in send.output and send.output["outcome"] != "refused":
+            warning = send.output["privacy_warning"]
+            verdict.expect(
+                bool(warning) == (cover_mean < REQUIRED_COVER_MEAN),
+                send.end_s,
+                f"{send.describe()} has the privacy_warning {warning!r} "
+                f"at a mean cover of {cover_mean:.3f}",
+            )
 
 
 def check_slot_ends(history: History, verdict: Verdict) -> None:

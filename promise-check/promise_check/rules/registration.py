@@ -13,7 +13,14 @@ def check_shares(history: History, verdict: Verdict) -> None:
             command.end_s,
             f"{subject} ended with {output['valid_shares']} valid shares",
         )
-        accused = set(output["rejected_servers"]) - history.timeline.byzantine_servers
+        accused = {
+            index
+            for index in output["rejected_servers"]
+            if not any(
+                history.timeline.is_byzantine(index, time_s)
+                for time_s in (command.start_s, command.end_s)
+            )
+        }
         verdict.expect(
             not accused, command.end_s, f"{subject} names the honest servers {accused}"
         )

@@ -22,7 +22,7 @@ def check_recovery(history: History, verdict: Verdict) -> None:
         active_s = timeline.find_activation(fault.index, start_s)
         stops = timeline.list_stops("server", fault.index, "kill pause isolate")
         end_s = min(active_s, start_s + RECOVERY_LIMIT_S)
-        if fault.index in timeline.byzantine_servers or any(
+        if fault.index not in timeline.final_honest_servers or any(
             start_s < item.start_s < end_s for item in (*stops, *timeline.outages)
         ):
             continue
@@ -59,7 +59,7 @@ def check_exits(history: History, verdict: Verdict) -> None:
 
 
 def check_growth(history: History, verdict: Verdict) -> None:
-    """Applies the table "Bounds on memory and disk" of docs/testing.md."""
+    """Applies the table "Bounds on memory and disk" of docs/development/testing.md."""
     byzantine_servers = history.timeline.byzantine_servers
     disks = [disk for disk in history.record.select(Disk) if disk.is_final]
     if not byzantine_servers or not disks:

@@ -2,6 +2,7 @@
 
 import math
 from itertools import pairwise
+from typing import NamedTuple
 
 from ..history import History
 from ..record import Command
@@ -13,6 +14,12 @@ STALL_LIMIT_S = 3
 # For starting the process, connecting, and syncing the profile.
 PROCESS_OVERHEAD_S = 2
 NETWORK_COMMANDS = ("send", "reply", "fetch", "sync", "register", "codename", "restore")
+
+
+class Attempt(NamedTuple):
+    start_s: float
+    end_s: float
+    is_success: bool
 
 
 def check_availability(history: History, verdict: Verdict) -> None:
@@ -32,6 +39,8 @@ def check_availability(history: History, verdict: Verdict) -> None:
                 or is_overtaken_by_renewal(history, command)
                 or has_exhausted_budget(command)
                 or has_expired_keys(history, command)
+                # The rule `deferrals` judges these.
+                or command.output.get("is_deferred")
             )
             exit_codes: tuple[int, ...] = (0, 5) if may_be_stale else (0,)
             if "--no-wait" in command.arguments and command.output.get("is_accepted"):
@@ -83,8 +92,8 @@ def check_stalls(history: History, verdict: Verdict) -> None:
         ("receipt", ("send", "reply")),
         ("registration", ("register",)),
     ):
-        commands = [
-            command
+        attempts = [
+            Attempt(command.start_s, command.end_s, command.exit_code == 0)
             for command in history.commands
             if command.name in names
             and not command.is_killed
@@ -93,47 +102,56 @@ def check_stalls(history: History, verdict: Verdict) -> None:
             and command.output.get("record_count", 1) == 1
             and command.link_round_trip_s is None
         ]
-        longest_s = 0.0
-        for gap in find_gaps(history, commands):
-            duration_s = gap.end_s - gap.start_s
-            if subject == "receipt":
-                # Receipts come once in a slot.
-                duration_s -= history.run.slot_s
-            longest_s = max(longest_s, duration_s)
-            verdict.expect_in_time(
-                duration_s <= STALL_LIMIT_S,
-                gap.start_s,
-                gap.end_s,
-                f"no {subject} for {duration_s:.1f} s with at most f faulty servers",
-            )
-        verdict.notes.append(f"longest {subject} gap {longest_s:.2f} s")
+        # Receipts come once in a slot.
+        interval_s = history.run.slot_s if subject == "receipt" else 0
+        expect_short_gaps(history, verdict, subject, attempts, interval_s)
 
 
-def find_gaps(history: History, commands: list[Command]) -> list[Interval]:
-    """Returns the times in service in which a command was overdue and none succeeded.
+def expect_short_gaps(
+    history: History,
+    verdict: Verdict,
+    subject: str,
+    attempts: list[Attempt],
+    interval_s: float = 0,
+) -> None:
+    """The first `interval_s` of a gap is no stall."""
+    longest_s = 0.0
+    for gap in find_gaps(history, attempts):
+        duration_s = gap.end_s - gap.start_s - interval_s
+        longest_s = max(longest_s, duration_s)
+        verdict.expect_in_time(
+            duration_s <= STALL_LIMIT_S,
+            gap.start_s,
+            gap.end_s,
+            f"no {subject} for {duration_s:.1f} s with at most f faulty servers",
+        )
+    verdict.notes.append(f"longest {subject} gap {longest_s:.2f} s")
 
-    A command is overdue once it has run as long as the fastest tenth, so that its own work
+
+def find_gaps(history: History, attempts: list[Attempt]) -> list[Interval]:
+    """Returns the times in service in which an attempt was overdue and none succeeded.
+
+    An attempt is overdue once it has run as long as the fastest tenth, so that its own work
     and round trips do not count.
     """
-    successes = [command for command in commands if command.exit_code == 0]
+    successes = [attempt for attempt in attempts if attempt.is_success]
     if not successes:
         return []
-    durations_s = sorted(command.end_s - command.start_s for command in successes)
+    durations_s = sorted(x.end_s - x.start_s for x in successes)
     base_duration_s = durations_s[len(durations_s) // 10]
-    pending = [
-        interval
-        for command in commands
-        if (
-            interval := history.timeline.clip_to_service(command.start_s, command.end_s)
-        )
-    ]
+    clipped = (history.timeline.clip_to_service(x.start_s, x.end_s) for x in attempts)
+    # The earliest is last.
+    waiting = sorted(filter(None, clipped), key=lambda x: x.start_s, reverse=True)
+    pending: list[Interval] = []
     ends_s = [0, *sorted(x.end_s for x in successes), math.inf]
     gaps = []
     for previous_s, next_s in pairwise(ends_s):
+        while waiting and waiting[-1].start_s + base_duration_s < next_s:
+            pending.append(waiting.pop())
+        pending = [x for x in pending if x.end_s > previous_s]
         overdue = [
             Interval(max(x.start_s + base_duration_s, previous_s), min(x.end_s, next_s))
             for x in pending
-            if x.overlaps(previous_s, next_s)
         ]
         gaps += find_coverage([[x for x in overdue if x.start_s < x.end_s]], 1)
     return gaps

@@ -5,15 +5,16 @@ from ..period_files import ID_PREFIX_LENGTH
 from ..record import Command, Disk, LoadOperation
 from ..timeline import MARGIN_S
 from ..verdict import Verdict
+from .missing_receipts import is_missing_receipt_excused
 from .service import PROCESS_OVERHEAD_S, has_exhausted_short_budget
 
 # The documented limits on a fast link without a quorum.
 TIMEOUTS_S = {"fetch": 12, "sync": 12, "send": 27, "reply": 27}
 # A send that starts without a quorum ends in its first step.
 REFUSAL_TIMEOUT_S = 12
-# docs/sending.md: after its upload, a send waits this long beyond the time at which its receipt is due.
+# docs/reference/sending.md: after its upload, a send waits this long beyond the time at which its receipt is due.
 RECEIPT_WAIT_S = 120
-# docs/reading.md: the download of a reply mailbox starts up to this long after the call.
+# docs/reference/reading.md: the download of a reply mailbox starts up to this long after the call.
 REPLY_START_WINDOW_S = 3
 
 
@@ -26,12 +27,11 @@ def check_outboxes(history: History, verdict: Verdict) -> None:
         if send.profile in history.departed_profiles
     }
     for outbox in outboxes.values():
-        first_period = history.retention.get_first_required_period(outbox.end_s)
         for entry in outbox.output["entries"]:
             outcomes[entry["id"]] = entry["outcome"]
             verdict.expect(
                 entry["outcome"] != "unknown"
-                or (entry["final"] and entry["period"] < first_period),
+                or is_missing_receipt_excused(history, outbox, entry),
                 outbox.end_s,
                 f"the outbox of {outbox.profile} leaves {entry['id'][:8]} unknown",
             )

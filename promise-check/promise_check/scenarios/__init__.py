@@ -9,16 +9,20 @@ from . import (
     codenames,
     crashes,
     damage,
+    double_faults,
     links,
     partitions,
     periods,
     revocation,
     roster,
+    seizure,
+    syncs,
 )
 
 REFERENCE_USER_COUNT = 2_000_000
 OUTAGE_RULES = ("outage", "stale", "recovery", "interrupted")
 BYZANTINE_RULES = ("growth", "lies")
+REVOCATION_RULES = ("revoked_reads", "revoked_status", "revoked_names", "lies")
 
 SCENARIOS = {
     scenario.name: scenario
@@ -57,11 +61,9 @@ SCENARIOS = {
         Scenario("reshare", roster.reshare_beside_faults, 7, ("recovery",)),
         Scenario("links", links.use_slow_links, 4, ("proxy",)),
         Scenario("codenames", codenames.restore_threads, 4, ("restore", "recovery")),
+        Scenario("syncs", syncs.queue_notes, 7, ("queue", "sync_shape", "proxy")),
         Scenario(
-            "revocation",
-            revocation.revoke_devices,
-            7,
-            ("revoked_reads", "revoked_status", "revoked_names", "recovery"),
+            "revocation", revocation.revoke_devices, 7, (*REVOCATION_RULES, "recovery")
         ),
         Scenario("lies", byzantine.apply_lying_modes, 7, (*BYZANTINE_RULES, "blocks")),
         Scenario("mixing_lies", byzantine.apply_mixing_modes, 7, BYZANTINE_RULES),
@@ -81,6 +83,20 @@ SCENARIOS = {
                 record_difficulty=byzantine.FREE_RECORD_DIFFICULTY,
             )
             for mode in byzantine.HOSTILE_MODES
+        ),
+        Scenario(
+            "seizure",
+            seizure.replace_liars_and_revoke,
+            40,
+            (*REVOCATION_RULES, "growth", "recovery"),
+            slot_s=10,
+        ),
+        Scenario(
+            "double_faults",
+            double_faults.apply_pairs,
+            40,
+            (*BYZANTINE_RULES, *OUTAGE_RULES, "proxy"),
+            slot_s=10,
         ),
     )
 }

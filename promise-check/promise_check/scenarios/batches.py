@@ -24,9 +24,11 @@ SHARE_DIRECTORY = "keys/mixing"
 RESHARE_DELAYS_S = (0.2, 0.8, 1.5, 3)
 
 
-def wait_for_stage(cluster: Cluster, stage: str) -> None:
+def wait_for_stage(cluster: Cluster, stage: str, index: int = 0) -> None:
+    """Waits until server `index` reports a batch at `stage`."""
+
     def has_stage() -> bool:
-        return any(map(STAGES[stage], cluster.list_batches(cluster.servers[0])))
+        return any(map(STAGES[stage], cluster.list_batches(index)))
 
     if not wait_until(has_stage, STAGE_TIMEOUT_S):
         raise ClusterError(

@@ -1,4 +1,4 @@
-"""f servers that run under `qcf-lab serve`, in the modes of docs/testing.md."""
+"""f servers that run under `qcf-lab serve`, in the modes of docs/development/testing.md."""
 
 import time
 from functools import partial
@@ -56,7 +56,7 @@ def apply_mixing_modes(context: Context) -> None:
     cluster = context.cluster
     cluster.corrupt(context.draw_servers(cluster.fault_limit))
     for number, mode in enumerate(MIXING_MODES):
-        cluster.set_byzantine_mode(mode, "mixing_mode")
+        cluster.set_byzantine_mode(mixing_mode=mode)
         # A new epoch clears the penalties, with which the liars would get no turn and no job.
         cluster.change_parameters(f"--challenge-difficulty={1001 + number}")
         time.sleep(LYING_MODE_DURATION_S)

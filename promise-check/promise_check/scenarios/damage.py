@@ -1,4 +1,4 @@
-"""One flipped bit on every server at once, which docs/storage.md says heals by itself."""
+"""One flipped bit on every server at once, which docs/development/storage.md says heals by itself."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Whole conversations through SOCKS5, on the slowest links that docs/client.md supports."""
+"""Whole conversations through SOCKS5, on the slowest links that docs/users/client.md supports."""
 
 from functools import partial
 

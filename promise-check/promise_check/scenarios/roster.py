@@ -55,7 +55,7 @@ def reshare_beside_faults(context: Context) -> None:
     cluster.start(others)
     cluster.wait_until_active(cluster.servers)
     cluster.corrupt(others)
-    cluster.set_byzantine_mode("forge_dealing", "mixing_mode")
+    cluster.set_byzantine_mode(mixing_mode="forge_dealing")
     cluster.replace(replaced)
     cluster.wait_until_active(cluster.servers)
     context.create_client("after-lies").register()

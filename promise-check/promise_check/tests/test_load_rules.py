@@ -1,6 +1,6 @@
 """Edits of a run of `short` with a background load, threads and devices."""
 
-from ..record import Fault, HostSample, Json, LoadOperation
+from ..record import Fault, HostSample, Json, LoadOperation, Run
 from .edited_record import EditedRecordTest
 
 
@@ -65,6 +65,14 @@ class LoadTest(EditedRecordTest):
             verification.output["time_ms"] -= 1000
         self.assert_failure("slots", "has a slot that ends")
 
+    def test_little_cover_without_a_warning(self) -> None:
+        self.find_command("send").output["privacy_warning"] = None
+        self.assert_failure("cover_warning", "has the privacy_warning None")
+
+    def test_warning_with_enough_cover(self) -> None:
+        self.record.select(Run)[0].slot_s = 1200
+        self.assert_failure("cover_warning", "at a mean cover of 8.000")
+
     def test_reply_in_another_thread(self) -> None:
         self.list_commands("inbox", "source")[-1].output["messages"][0]["thread_id"] = (
             "0"
@@ -74,3 +82,30 @@ class LoadTest(EditedRecordTest):
     def test_missing_device(self) -> None:
         self.find_command("devices").output["devices"] = []
         self.assert_failure("devices", "lists 0 of 1 other devices")
+
+
+class LoadStallTest(EditedRecordTest):
+    scenario = "acceptances"
+
+    def setUp(self) -> None:
+        super().setUp()
+        # The first fault kills one server, and service is expected for 10 s more.
+        self.start_s = self.record.select(Fault)[0].time_s
+        for sample in self.record.select(HostSample):
+            sample.runnable_count, sample.fsync_s = 1, 0
+
+    def test_unedited_record_passes(self) -> None:
+        for rule in ("accept_stalls", "slot_stalls"):
+            self.assertEqual(self.judge_rule(rule).verdicts[rule].status, "holds")
+
+    def test_stall_of_acceptances(self) -> None:
+        for send in self.record.select(LoadOperation):
+            if send.upload and 0 < send.upload["end_s"] - self.start_s < 4:
+                send.upload["end_s"] = self.start_s + 4
+        self.assert_failure("accept_stalls", "no acceptance for")
+
+    def test_slot_with_late_receipts(self) -> None:
+        for send in self.record.select(LoadOperation):
+            if 0 < send.end_s - self.start_s < 8:
+                send.end_s = self.start_s + 8
+        self.assert_failure("slot_stalls", "a slot had no receipt for")

@@ -60,6 +60,26 @@ fn keys_of_a_reshare_are_erased_once_no_block_can_apply_it() {
     }
 }
 
+/// Server 3 holds no other keys, as a new server that was offline when its reshare expired.
+#[test]
+fn mixing_shares_are_erased_with_the_last_roster_keys() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let (file, config) = (propose_approved_reshare(&network, &servers), network.get_config());
+    fs::remove_dir_all(servers[3].get_path("keys/rosters")).unwrap();
+    run_reshare(&network, &file, &servers);
+    let expiry_ms = file.get_proposal().expiry_ms.unwrap();
+    for (index, time_ms, expected) in
+        [(0, expiry_ms + 1, true), (3, expiry_ms, true), (3, expiry_ms + 1, false)]
+    {
+        let server = &servers[index];
+        fs::create_dir_all(server.get_path("keys/mixing")).unwrap();
+        fs::write(server.get_path("keys/mixing/1"), [7; 32]).unwrap();
+        server.keys.erase_abandoned_keys(config, time_ms).unwrap();
+        assert_eq!(server.has_on_disk(&[7; 32]), expected, "server {index} at {time_ms} ms");
+    }
+}
+
 #[test]
 fn operators_refuse_a_past_or_distant_expiry() {
     let servers = create_servers(4);
@@ -72,7 +92,7 @@ fn operators_refuse_a_past_or_distant_expiry() {
     assert_error(file.approve(&network, &servers[3].operator), "the proposal expired");
 }
 
-/// See `journal/bug-signer-6.md`.
+/// See `journal/bugs/fixed/server/signer-6.md`.
 #[test]
 fn abandoned_reshare_with_damaged_terms_is_erased() {
     let servers = create_servers(4);

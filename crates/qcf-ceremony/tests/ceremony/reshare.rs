@@ -71,6 +71,23 @@ fn member_that_missed_the_handover_erases_its_old_share_and_keeps_the_key_that_o
 }
 
 #[test]
+fn retained_signing_key_outlasts_a_failed_read() {
+    let servers = create_servers(4);
+    let mut roster = run_founding(&servers).get_config().roster.clone();
+    roster.version = 1;
+    let (server, public_key) = (&servers[0], &roster.members[0].signing_key);
+    server.keys.erase_retired_keys(&roster).unwrap();
+    let path = server.get_path("keys/rosters/1-retained/signing.key");
+    let content = fs::read(&path).unwrap();
+    fs::write(&path, vec![1; content.len()]).unwrap();
+    assert!(server.keys.find_signing_key(public_key).unwrap().is_none());
+    server.keys.erase_retired_keys(&roster).unwrap();
+    assert!(path.try_exists().unwrap(), "the signing key was erased");
+    fs::write(&path, content).unwrap();
+    assert!(server.keys.find_signing_key(public_key).unwrap().is_some());
+}
+
+#[test]
 fn interrupted_erasure_of_an_abandoned_attempt_is_completed() {
     let servers = create_servers(4);
     let network = run_founding(&servers);

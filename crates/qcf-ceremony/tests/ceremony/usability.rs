@@ -149,6 +149,15 @@ fn key_directory_that_has_served_one_network_founds_no_other() {
     founding.schedule.start_ms += 1;
     let options = JoinOptions { timeout: Some(Default::default()), ..server.get_options() };
     assert_error(founding.join(&server.keys, options), "belongs to another network");
+
+    // Each file alone would mark the server as restored, and the new network would never start.
+    fs::remove_dir(server.keys.get_vote_directory()).unwrap();
+    for name in ["keys/votes.sequence", "keys/restore"] {
+        fs::write(server.get_path(name), []).unwrap();
+        assert_error(founding.check_key_directory(&server.keys), "belongs to another network");
+        fs::remove_file(server.get_path(name)).unwrap();
+        founding.check_key_directory(&server.keys).unwrap();
+    }
 }
 
 #[test]

@@ -3,7 +3,8 @@
 
 mod backlog;
 mod keys;
-mod slow_lane;
+mod replay_filter;
+mod worker_pool;
 
 use std::{
     sync::{Arc, LazyLock},
@@ -28,8 +29,9 @@ use qcf_protocol::{
     oblivious::{KEY_PATH, MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH, STREAM_PATH},
     read::MAX_CHUNK_SIZE,
 };
-pub use slow_lane::SlowLane;
+use replay_filter::{ReplayFilter, RequestId};
 use tokio::net::TcpListener;
+pub use worker_pool::WorkerPool;
 
 /// Whoever seizes a running server can open the recorded requests of this long at most.
 pub const KEY_LIFETIME: Duration = Duration::from_secs(3600);
@@ -94,8 +96,8 @@ pub async fn serve_limited(
     let (keys, sends) = (KeyRing::generate(&identity_key), WaitingSends::new(round_trip));
     let gateway = Arc::new(Gateway {
         keys,
-        slow_lane: SlowLane::start(slow_lane::MAX_QUEUED_COUNT)?,
-        dispatcher: Dispatcher { sends: Arc::new(sends), handler },
+        worker_pool: WorkerPool::start(worker_pool::MAX_QUEUED_COUNT)?,
+        dispatcher: Dispatcher { sends: Arc::new(sends), uploads: Arc::default(), handler },
     });
     tokio::select! {
         result = crate::serve(listener, &identity_key, limits, gateway.clone()) => match result? {},
@@ -105,23 +107,29 @@ pub async fn serve_limited(
 
 struct Gateway {
     keys: KeyRing,
-    slow_lane: SlowLane,
+    worker_pool: WorkerPool,
     dispatcher: Dispatcher,
 }
 
 #[derive(Clone)]
 struct Dispatcher {
     sends: Arc<WaitingSends>,
+    uploads: Arc<ReplayFilter>,
     handler: Arc<dyn Handler>,
 }
 
 impl Dispatcher {
-    async fn dispatch_request(self, content: impl AsRef<[u8]>) -> Response {
+    async fn dispatch_request(self, id: RequestId, content: impl AsRef<[u8]>) -> Response {
         let Ok(request) = Request::decode(content.as_ref()) else {
             return Response::Rejected(Rejection::Invalid);
         };
         drop(content);
-        let _waiting = request.is_send().then(|| self.sends.track_request());
+        let is_upload = request.is_sync_upload();
+        if is_upload && !self.uploads.insert_request(id) {
+            return Response::Rejected(Rejection::Unavailable);
+        }
+        // The answer to an upload is held on purpose. The terms before it show how long blocks take.
+        let _waiting = (request.is_send() && !is_upload).then(|| self.sends.track_request());
         self.handler.handle(request).await
     }
 }
@@ -135,13 +143,14 @@ impl Gateway {
         let secret = self.keys.find_secret(&sealed).ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
         let (content, sealer) =
             secret.open_content(&sealed).map_err(|_| StatusCode::UNPROCESSABLE_ENTITY)?;
+        let id = RequestId::from_sealed(&sealed).ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
         // A waiting request must not delay the erasure of a replaced key.
         drop((secret, sealed));
         let is_costly = Request::is_costly(&content);
-        let response = self.dispatcher.clone().dispatch_request(content);
+        let response = self.dispatcher.clone().dispatch_request(id, content);
         let response = match is_costly {
             true => self
-                .slow_lane
+                .worker_pool
                 .run(response)
                 .await
                 .unwrap_or(Response::Rejected(Rejection::Overloaded)),

@@ -42,7 +42,8 @@ impl Listener {
                 connections.start_connection(&self, self.clone().serve_connection(stream)).await;
             }
             let waiting_count = pacer.get_waiting_count();
-            let has_room = waiting_count + connections.tasks.len() < self.limits.max_connections;
+            let has_capacity =
+                waiting_count + connections.tasks.len() < self.limits.max_connections;
             let web_server =
                 OptionFuture::from(web_server_socket.as_ref().map(TcpListener::accept));
             tokio::select! {
@@ -58,7 +59,7 @@ impl Listener {
                     }
                     Err(error) => report_accept_error(error).await,
                 },
-                accepted = socket.accept(), if has_room || waiting_count == 0 => match accepted {
+                accepted = socket.accept(), if has_capacity || waiting_count == 0 => match accepted {
                     // The remote address is discarded here, so no later code can log or forward it.
                     Ok((stream, _)) => pacer.add_connection(stream),
                     Err(error) => report_accept_error(error).await,

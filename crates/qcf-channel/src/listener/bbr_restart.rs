@@ -2,7 +2,7 @@
 //!
 //! After 10 s without a lower round trip, Linux's BBR drains its window to measure that again, which
 //! idles the link for two round trips. A new instance starts from the socket's window and lowest round
-//! trip, and has another 10 s (`journal/slow-phone.md`). Longer downloads get the usual pauses.
+//! trip, and has another 10 s (`journal/decisions/slow-phone.md`). Longer downloads get the usual pauses.
 
 use std::{io, os::fd::AsFd, time::Duration};
 

@@ -1,6 +1,6 @@
 //! Codenames: a few words from which another device restores a source's requests.
 //!
-//! `docs/codenames.md` has the formats, and `send::backup` uploads the records.
+//! `docs/users/codenames.md` has the formats, and `send::backup` uploads the records.
 
 mod repeat;
 mod restore;
@@ -12,7 +12,7 @@ use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{Address, Digest, Network, backup::BackupKey};
 use zeroize::ZeroizeOnDrop;
 
-pub(crate) use self::restore::{AcceptedRequest, RestoredRequest};
+pub(crate) use self::restore::{AcceptedRequest, RestoredRequest, get_backup_slot_delay_ms};
 #[cfg(test)]
 pub(crate) use self::scan::BackupScan;
 pub use self::{

@@ -4,15 +4,16 @@
 //! their number up, and all have the same periods and schedule, so that without the codename or a
 //! request's secret the reads look the same whatever was found.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Address, Digest, Header, Network, Schedule,
     backup::{BackupKey, RequestBackup},
     constants::SLOT_LIFETIME_MS,
+    note::MAX_PART_COUNT,
     registration::to_seconds,
-    reply::ReplyKey,
+    reply::MailboxPrefix,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -48,6 +49,9 @@ pub struct RestoreReport {
     /// Whether these words are now the profile's codename, under which it will back up every later
     /// request to any address. Tell the user.
     pub is_codename_adopted: bool,
+    /// A fresh restore has found every backup that the servers accepted before this agreed time. A later
+    /// backup may still be on its way, and a later call finds it. Tell the user, whatever was found.
+    pub complete_until_ms: u64,
     pub traffic: Traffic,
 }
 
@@ -168,11 +172,14 @@ impl Transaction<'_> {
             request_ids,
             has_other_codename: is_own == Some(false),
             is_codename_adopted: is_own == Some(true),
+            complete_until_ms: (checkpoint.get_header().get_delivery_time_ms())
+                .saturating_sub(get_backup_slot_delay_ms(network) + SLOT_LIFETIME_MS),
             traffic,
         })
     }
 
-    /// Opens the reply mailboxes of the backups in `scan`, and decoys up to a multiple of [`MAILBOX_COUNT_STEP`].
+    /// Opens each distinct reply mailbox of the backups in `scan`, and decoys up to a multiple of
+    /// [`MAILBOX_COUNT_STEP`].
     fn open_mailboxes(
         &self,
         key: &BackupKey,
@@ -181,25 +188,45 @@ impl Transaction<'_> {
         network: &Network,
         header: &Header,
     ) -> StorageResult<()> {
-        let backups = scan.list_backups();
-        let decoys = Vec::from_iter((0..MAILBOX_COUNT_STEP as u32).map(|it| key.derive_decoy(it)));
-        let decoy_count = backups.len().max(1).next_multiple_of(MAILBOX_COUNT_STEP) - backups.len();
-        let (decoys, surplus_decoys) = decoys.split_at(decoy_count);
-        surplus_decoys.iter().try_for_each(|decoy| self.close_request(&decoy.id))?;
-        let expiry_s = to_seconds(header.time_ms + SLOT_LIFETIME_MS);
+        let (schedule, expiry_s) =
+            (network.get_schedule(), to_seconds(header.time_ms + SLOT_LIFETIME_MS));
         let (mut restored_ids, intact_from_ms) = (Vec::new(), find_end_of_abandoned_slots(network));
-        for (index, backup) in backups.iter().chain(decoys).enumerate() {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for backup in scan.list_backups() {
             let Some(key) = backup.restore_key(network, recipient, expiry_s) else { continue };
-            if self.get::<OutboxEntry>(&backup.id)?.is_some()
-                || (index < backups.len() && is_redacted(backup))
-            {
+            if self.get::<OutboxEntry>(&backup.id)?.is_some() || is_redacted(&backup) {
                 continue;
             }
-            if index < backups.len() {
-                self.restore_request(backup, scan.get_note(&backup.id), recipient, intact_from_ms)?;
-                restored_ids.push(backup.id);
+            self.restore_request(&backup, scan.get_note(&backup.id), recipient, intact_from_ms)?;
+            restored_ids.push(backup.id);
+            let prefix = MailboxPrefix::from_selector(&key.get_capability().select_mailbox());
+            groups.entry(prefix).or_default().push((backup, key));
+        }
+        let decoy_count = groups.len().max(1).next_multiple_of(MAILBOX_COUNT_STEP) - groups.len();
+        let mut polled_requests = Vec::new();
+        for (prefix, requests) in groups {
+            let shared = Mailbox::Shared(prefix);
+            let is_shared = requests.len() > 1 || self.get::<Subscription>(&shared)?.is_some();
+            for (backup, key) in requests {
+                let mailbox = if is_shared { shared } else { Mailbox::Reply(backup.id) };
+                polled_requests.push((OpenRequest { id: backup.id, mailbox, key }, backup.period));
             }
-            self.reopen_request(backup, key, network.get_schedule(), header)?;
+        }
+        for index in 0..MAILBOX_COUNT_STEP {
+            let decoy = key.derive_decoy(index as u32);
+            if index >= decoy_count {
+                self.close_request(&decoy.id)?;
+            } else if let Some(key) = decoy.restore_key(network, recipient, expiry_s) {
+                let mailbox = Mailbox::Reply(decoy.id);
+                polled_requests.push((OpenRequest { id: decoy.id, mailbox, key }, decoy.period));
+            }
+        }
+        // The order of the reads must not show which are decoys.
+        polled_requests.sort_by_cached_key(|(request, _)| {
+            MailboxPrefix::from_selector(&request.key.get_capability().select_mailbox())
+        });
+        for (request, period) in polled_requests {
+            self.reopen_request(&request, period, schedule, header)?;
         }
         // The upgrade had no key for a request that was already deleted or closed.
         self.add_tombstones_of_answered_replies(|id, _| restored_ids.contains(id))
@@ -222,19 +249,25 @@ impl Transaction<'_> {
         self.put(&SentRequest { id, address: recipient.clone(), token: backup.token.clone() })
     }
 
-    /// Makes the next fetch read all that the reply mailbox retains under `header`, or
-    /// continue if the profile reads it already.
+    /// Makes the next fetch read all that the reply mailbox retains under `header`, or continue if the
+    /// profile reads it for `request` already. The request was created in `request_period`.
     fn reopen_request(
         &self,
-        backup: &RequestBackup,
-        key: ReplyKey,
+        request: &OpenRequest,
+        request_period: u32,
         schedule: &Schedule,
         header: &Header,
     ) -> StorageResult<()> {
-        let (mailbox, periods) =
-            (Mailbox::Reply(backup.id), header.list_periods(schedule).into_iter());
+        let (mailbox, periods) = (request.mailbox, header.list_periods(schedule).into_iter());
         let first_period = header.get_first_period(schedule);
-        self.put(&OpenRequest { id: backup.id, mailbox, key })?;
+        let previous_mailbox = self.get::<OpenRequest>(&request.id)?.map(|it| it.mailbox);
+        self.put(request)?;
+        // A reply to a request that joins a shared mailbox may lie before that one's cursors.
+        if previous_mailbox != Some(mailbox) {
+            self.delete::<Subscription>(&mailbox)?;
+            self.delete::<Subscription>(&Mailbox::Reply(request.id))?;
+            self.move_parts(Mailbox::Reply(request.id), mailbox)?;
+        }
         if let Some(mut subscription) = self.get::<Subscription>(&mailbox)? {
             // A period without a cursor would be read from the start of the key's polling window, which is today.
             for period in periods.filter(|period| *period >= subscription.first_open_period) {
@@ -244,8 +277,16 @@ impl Transaction<'_> {
         }
         let cursors = periods.map(|period| (period, 0)).collect();
         self.put(&Subscription { cursors, ..Subscription::new(mailbox, first_period) })?;
-        self.add_warning(mailbox, WarningCause::Deleted, backup.period..first_period, schedule)
+        self.add_warning(mailbox, WarningCause::Deleted, request_period..first_period, schedule)
     }
+}
+
+/// Returns a bound on the time from a backup's acceptance to the end of its slot, which is that of its note's
+/// last record.
+pub(crate) fn get_backup_slot_delay_ms(network: &Network) -> u64 {
+    let parameters = &network.get_config().parameters;
+    let max_record_count = if parameters.has_server_mixing { MAX_PART_COUNT as u64 } else { 1 };
+    (max_record_count + 1) * u64::from(parameters.slot_s) * 1000
 }
 
 /// Returns the end of the slots that were open when the operators last abandoned a mixing key, or else 0.

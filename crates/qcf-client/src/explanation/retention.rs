@@ -1,6 +1,8 @@
 //! The sentences whose durations follow from the network's period and slot length.
 
-use qcf_protocol::{Network, constants::SLOT_LIFETIME_MS, note::MAX_PART_COUNT};
+use qcf_protocol::{Network, constants::SLOT_LIFETIME_MS};
+
+use crate::codename::get_backup_slot_delay_ms;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// How long a request can be answered, on every network.
@@ -28,21 +30,24 @@ pub fn describe_codename(network: &Network) -> String {
     )
 }
 
+/// Belongs beside the result of every restore, which cannot see a backup before its delivery.
+pub fn describe_pending_backups(network: &Network) -> String {
+    format!(
+        "A request that you sent or backed up less than {} ago, or just before an outage, may still be on \
+         its way, though a short note usually takes under {}. Restore again later, before you repeat it.",
+        format_duration(
+            SLOT_LIFETIME_MS.min(get_period_ms(network)).max(get_backup_slot_delay_ms(network))
+        ),
+        format_duration(2 * u64::from(network.get_config().parameters.slot_s) * 1000),
+    )
+}
+
 /// For a restore that has found no backup, which cannot tell a pending request from a deleted one.
 pub fn describe_empty_restore(network: &Network) -> String {
-    let parameters = &network.get_config().parameters;
-    let slot_ms = u64::from(parameters.slot_s) * 1000;
-    // A backup is in the slot of its note's last record.
-    let max_record_count = if parameters.has_server_mixing { MAX_PART_COUNT as u64 } else { 1 };
     format!(
-        "A request that you sent less than {} ago, or just before an outage, may still be on its way, though \
-         a short note usually takes under {}. Try again later, before you repeat it. The servers may have \
-         deleted one that is over {} old, with its backup, whether or not anyone read it. Otherwise \
-         check the address.",
-        format_duration(
-            SLOT_LIFETIME_MS.min(get_period_ms(network)).max((max_record_count + 1) * slot_ms)
-        ),
-        format_duration(2 * slot_ms),
+        "{} The servers may have deleted one that is over {} old, with its backup, whether or not anyone \
+         read it. Otherwise check the address.",
+        describe_pending_backups(network),
         format_retention(network)
     )
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, thread::ReplyTag};
 
 use super::{Entry, Message, StorageResult, Transaction, message_store::get_thread_tag};
-use crate::Recipient;
+use crate::{OutboxEntry, Recipient};
 
 /// What a follow-up answers, by the word of its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,7 +47,9 @@ impl Transaction<'_> {
                 && let Some(request) = self.find_summary(&request_id)?
                 && request.thread_tag == get_thread_tag(thread_id)
             {
-                if tag == Some(ReplyTag::new(&sent.record_id)) {
+                let session_key =
+                    self.get::<OutboxEntry>(&sent.record_id)?.and_then(|it| it.session_key);
+                if session_key.is_some_and(|key| tag == Some(ReplyTag::new(&key))) {
                     return Ok(Some(AnsweredReply::Own(sent.record_id)));
                 }
                 answered_reply =

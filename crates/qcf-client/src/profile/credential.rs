@@ -13,9 +13,8 @@ use zeroize::ZeroizeOnDrop;
 
 use super::{
     Device, Entry, Mailbox, Profile, ProfileError, ProfileErrorKind, StorageResult, Subscription,
-    Transaction,
+    Transaction, devices::compute_device_id,
 };
-use super::{WarningCause, devices::compute_device_id};
 use crate::{Error, InputError};
 
 /// The result of one registration.
@@ -198,8 +197,6 @@ impl Profile {
                     }
                 });
             // The new keys may open periods that the last download left out.
-            let open_periods = credential.keys.range(subscription.first_open_period..);
-            let open_periods = Vec::from_iter(open_periods.map(|(period, _)| *period));
             transaction.put(&Subscription { due_time_ms: None, ..subscription })?;
             let claim = credential.certificate.get_claim(&credential.address);
             transaction.add_own_claim(&claim)?;
@@ -219,11 +216,7 @@ impl Profile {
                 keys,
             })?;
             transaction.update_desk_subscriptions(&transaction.extend_network(network)?)?;
-            let revocations = transaction.get_revocations()?;
-            transaction.summarize_revocations(network, &revocations)?;
-            let omitted_keys =
-                revocations.list_omitted_keys(network, &claim.address, &open_periods);
-            transaction.add_missing_key_warnings(network, omitted_keys)?;
+            transaction.summarize_revocations(network, &transaction.get_revocations()?)?;
             Ok(true)
         })?;
         if is_stored { Ok(()) } else { Err(InputError::OtherAddress.into()) }
@@ -239,20 +232,6 @@ impl Transaction<'_> {
         Ok(self.get::<OwnClaim>(&compute_device_id(claim))?.is_some()
             || (claim.get_key_generation().is_none()
                 && self.get::<OwnDevice>(&claim.device_key)?.is_some()))
-    }
-
-    /// Stores a warning for the period of each of `omitted_keys` that no earlier registration has yielded.
-    fn add_missing_key_warnings(
-        &self,
-        network: &Network,
-        mut omitted_keys: Vec<(u32, Generation)>,
-    ) -> StorageResult<()> {
-        let GenerationKeys(keys) = self.get(&())?.unwrap_or_default();
-        omitted_keys.retain(|omitted| !keys.iter().any(|key| (key.0, key.1) == *omitted));
-        omitted_keys.into_iter().try_for_each(|(period, _)| {
-            let cause = WarningCause::MissingKey;
-            self.add_warning(Mailbox::Own, cause, period..period + 1, network.get_schedule())
-        })
     }
 
     pub(crate) fn list_generation_keys(

@@ -139,6 +139,7 @@ impl Device {
             time_ms: Some(self.time_ms),
             thread_id: None,
             is_follow_up: false,
+            is_unverified_follow_up: false,
             answered_reply: None,
             device: Some(self.label),
             has_expired_keys: false,

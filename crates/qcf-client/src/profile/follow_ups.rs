@@ -97,7 +97,7 @@ impl Transaction<'_> {
 
     /// Returns the stored requests of the thread of `message`, or only the first of them to arrive if
     /// that precedes `message`. So a thread that arrives in order costs one read for each message.
-    fn list_thread_start(&self, message: &Message) -> StorageResult<Vec<InboxEntry>> {
+    pub(super) fn list_thread_start(&self, message: &Message) -> StorageResult<Vec<InboxEntry>> {
         let (MessageKind::Request { .. }, Some(thread_id)) = (&message.kind, &message.thread_id)
         else {
             return Ok(Vec::new());

@@ -18,11 +18,12 @@ use super::{
     message_store::{Marks, MessageSummary, SummaryKind, ThreadTag},
     triage::get_reply_deadline_ms,
 };
-use crate::Content;
+use crate::{Content, RequestGenerations};
 
-/// Bits of one byte of a stored entry. With the second, the entry ends with that address.
+/// Bits of one byte of a stored entry. The others say that the entry ends with those fields, in this order.
 const IS_FOLLOW_UP: u8 = 1;
 const HAS_REVOKED_SENDER: u8 = 2;
+const HAS_GENERATIONS: u8 = 4;
 
 /// A record that this profile has decrypted.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +48,10 @@ pub struct Message {
     /// held together with it.
     #[borsh(skip)]
     pub is_follow_up: bool,
+    /// Set in place of `is_follow_up` if a revoked device, of this address or of the thread's named
+    /// sender, knows enough to have written it. Warn the user. A revocation can set it later too.
+    #[borsh(skip)]
+    pub is_unverified_follow_up: bool,
     /// For a follow-up in a thread in which this profile had replied when it arrived.
     #[borsh(skip)]
     pub answered_reply: Option<AnsweredReply>,
@@ -105,6 +110,8 @@ pub(crate) struct InboxEntry {
     pub message: Message,
     /// Present for a request, unless its last part is missing.
     pub capability: Option<ReplyCapability>,
+    /// The default unless it is the first request of a thread.
+    pub generations: RequestGenerations,
     /// That of the device of a new notice. It is stored beside the device.
     device_generation: Option<Generation>,
 }
@@ -112,7 +119,7 @@ pub(crate) struct InboxEntry {
 impl InboxEntry {
     pub(super) fn new(mut message: Message, capability: Option<ReplyCapability>) -> Self {
         message.reply_deadline_ms = capability.as_ref().map(get_reply_deadline_ms);
-        Self { message, capability, device_generation: None }
+        Self { message, capability, generations: Default::default(), device_generation: None }
     }
 }
 
@@ -120,10 +127,13 @@ impl BorshSerialize for InboxEntry {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Message { time_ms, thread_id, is_follow_up, device, revoked_sender, .. } =
             &self.message;
+        let generations = Some(self.generations).filter(|it| *it != Default::default());
         let flags = u8::from(*is_follow_up) * IS_FOLLOW_UP
-            + u8::from(revoked_sender.is_some()) * HAS_REVOKED_SENDER;
+            + u8::from(revoked_sender.is_some()) * HAS_REVOKED_SENDER
+            + u8::from(generations.is_some()) * HAS_GENERATIONS;
         (&self.message, &self.capability, time_ms, thread_id, flags, device).serialize(writer)?;
-        revoked_sender.iter().try_for_each(|sender| sender.serialize(writer))
+        revoked_sender.iter().try_for_each(|sender| sender.serialize(writer))?;
+        generations.iter().try_for_each(|generations| generations.serialize(writer))
     }
 }
 
@@ -136,7 +146,8 @@ impl BorshDeserialize for InboxEntry {
             (flags & HAS_REVOKED_SENDER != 0).then(|| read_value(reader)).transpose()?;
         let message =
             Message { time_ms, thread_id, is_follow_up, device, revoked_sender, ..message };
-        Ok(Self::new(message, capability))
+        let generations = (flags & HAS_GENERATIONS != 0).then(|| read_value(reader)).transpose()?;
+        Ok(Self { generations: generations.unwrap_or_default(), ..Self::new(message, capability) })
     }
 }
 
@@ -243,12 +254,23 @@ impl Transaction<'_> {
         let (mut time_ms, mut device) = (record.estimate_time_ms(network, log.period), None);
         let (mut answered_reply, mut revoked_sender) = (None, None);
         let (mut device_generation, mut has_revoked_keys) = (None, false);
+        let generations = match content {
+            Content::Request { generations, .. } => generations,
+            _ => RequestGenerations::default(),
+        };
         let (note, kind, capability) = match content {
             Content::FollowUp { note, thread_id, reply_tag, capability, .. } => {
                 answered_reply = self.find_answered_reply(&thread_id, reply_tag)?;
                 (note, MessageKind::Request { sender: None }, Some(capability))
             }
-            Content::Request { note, part, sender, revoked_sender: claimed_sender, capability } => {
+            Content::Request {
+                note,
+                part,
+                sender,
+                revoked_sender: claimed_sender,
+                capability,
+                ..
+            } => {
                 revoked_sender = claimed_sender;
                 // The sender has no reply key for an earlier part.
                 let is_answerable = part.is_none_or(|part| part.is_last());
@@ -300,6 +322,7 @@ impl Transaction<'_> {
             time_ms,
             thread_id,
             is_follow_up: false,
+            is_unverified_follow_up: false,
             answered_reply,
             reply_deadline_ms: None,
             is_read: false,
@@ -310,7 +333,8 @@ impl Transaction<'_> {
             revoked_sender,
         };
         message.update_key_expiry(self.get_first_retained_period()?);
-        let mut entry = InboxEntry { device_generation, ..InboxEntry::new(message, capability) };
+        let mut entry =
+            InboxEntry { generations, device_generation, ..InboxEntry::new(message, capability) };
         entry.message.is_follow_up = self.is_follow_up(&entry)?;
         Ok(Some(entry))
     }

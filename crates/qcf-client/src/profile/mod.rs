@@ -9,6 +9,7 @@ mod credential;
 mod deferred;
 mod devices;
 mod follow_ups;
+mod forgeable_follow_ups;
 mod ids;
 mod inbox;
 mod listing;
@@ -53,6 +54,7 @@ pub use self::{
 pub(crate) use self::{
     credential::Identity,
     follow_ups::LogPosition,
+    forgeable_follow_ups::{ReplyGeneration, ThreadStart},
     inbox::InboxEntry,
     outbox::OpenRequest,
     schema::Transaction,

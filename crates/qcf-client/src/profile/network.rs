@@ -115,6 +115,10 @@ impl Transaction<'_> {
         if has_new_epoch { self.update_desk_subscriptions(network) } else { Ok(()) }
     }
 
+    pub(super) fn get_network_id(&self) -> StorageResult<Option<Digest>> {
+        Ok(self.get::<NetworkRow>(&())?.map(|row| row.id))
+    }
+
     /// Returns `network` with the later epochs that the profile has stored.
     pub(super) fn extend_network(&self, network: &Network) -> StorageResult<Network> {
         let mut network = network.clone();

@@ -91,6 +91,10 @@ impl Transaction<'_> {
         // At a period's end, the parts of one note can lie in both mailboxes of a listed address.
         let mut checked_times = BTreeMap::new();
         for Subscription { mailbox, checked_time_ms, .. } in self.list_subscriptions()? {
+            let checked_time_ms = match self.find_first_held_period(mailbox)? {
+                Some(_) => None,
+                None => checked_time_ms,
+            };
             let time_ms = checked_times.entry(mailbox.to_canonical()).or_insert(checked_time_ms);
             *time_ms = checked_time_ms.min(*time_ms);
         }

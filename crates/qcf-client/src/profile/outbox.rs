@@ -49,8 +49,12 @@ impl Transaction<'_> {
             self.add_reply_tombstones(&replies)?;
         }
         self.delete::<OpenRequest>(id)?;
-        if let Some(Mailbox::Random(_)) = mailbox {
-            self.reveal_random_mailbox()?;
+        match mailbox {
+            Some(Mailbox::Random(_)) => self.reveal_random_mailbox()?,
+            Some(shared @ Mailbox::Shared(_)) if self.get_polled_request(shared)?.is_none() => {
+                self.delete::<Subscription>(&shared)?;
+            }
+            _ => {}
         }
         self.delete::<SavedBackup>(id)?;
         self.erase_scans_of_request(id)?;

@@ -20,6 +20,8 @@ struct RevocationSummary {
     count: u32,
     /// The current one of the profile's address.
     generation: Option<Generation>,
+    /// The same, and kept after its entry has ended.
+    last_generation: Option<Generation>,
 }
 
 /// The generation under which a device has registered. One without a row has none.
@@ -54,8 +56,8 @@ impl Entry for DeviceGeneration {
 
 impl Transaction<'_> {
     pub(crate) fn get_revocations(&self) -> StorageResult<RevocationList> {
-        let has_list = self.get::<RevocationSummary>(&())?.is_some();
-        let stored = if has_list { self.get::<StoredRevocations>(&())? } else { None };
+        let stored =
+            if self.has_revocations()? { self.get::<StoredRevocations>(&())? } else { None };
         Ok(stored.map(|stored| stored.0).unwrap_or_default())
     }
 
@@ -83,7 +85,8 @@ impl Transaction<'_> {
         }
         let identity = self.get::<Identity>(&())?;
         let generation = identity.and_then(|it| list.get_generation(network, &it.address));
-        self.put(&RevocationSummary { count: list.get_count(), generation })
+        let last_generation = generation.or(self.get_last_generation()?);
+        self.put(&RevocationSummary { count: list.get_count(), generation, last_generation })
     }
 
     /// Returns the current generation of the address, if it revokes a device that registered under
@@ -118,6 +121,16 @@ impl Transaction<'_> {
         generation: Option<Generation>,
     ) -> StorageResult<()> {
         generation.map_or(Ok(()), |generation| self.put(&DeviceGeneration { id, generation }))
+    }
+
+    /// Returns the latest generation that the profile has known its address to have.
+    pub(super) fn get_last_generation(&self) -> StorageResult<Option<Generation>> {
+        Ok(self.get::<RevocationSummary>(&())?.and_then(|summary| summary.last_generation))
+    }
+
+    /// Returns whether any address of the network has revoked a device.
+    pub(super) fn has_revocations(&self) -> StorageResult<bool> {
+        Ok(self.get::<RevocationSummary>(&())?.is_some())
     }
 
     fn get_address_generation(&self) -> StorageResult<Option<Generation>> {

@@ -68,7 +68,7 @@ impl Schema for ProfileSchema {
             "inbox" | "read_mark" | "unreported" => None,
             "outbox" | "draft" | "sent_draft" | "expired_draft" | "latest_record"
             | "draft_tombstone" | "sent_request" | "restored_request" | "manifest_progress"
-            | "unconfirmed_upload" => Some(BlockKind::PackedSent),
+            | "unconfirmed_upload" | "reply_generation" => Some(BlockKind::PackedSent),
             // Strangers decide the size of this table, and every fetch rewrites the other.
             "note_part" => Some(BlockKind::PackedSent),
             "revocations" => Some(BlockKind::PackedSent),

@@ -3,7 +3,12 @@ use std::{fs, path::Path};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use qcf_profile::{BlockKind, FILE_NAME};
-use qcf_protocol::{Digest, LogId, Record, constants::RECORD_SIZE};
+use qcf_protocol::{
+    Address, Digest, LogId, Record,
+    constants::RECORD_SIZE,
+    registration::{Generation, RevocationEntry, RevocationList},
+    testing::TestNetwork,
+};
 
 use super::*;
 use crate::read::{QueueCounts, QueuedPage};
@@ -94,7 +99,7 @@ fn shared_directory_keeps_its_mode_and_gets_no_new_profile() {
     assert!(matches!(open_with_mode(0o755), (Ok(1), 0o700)));
 }
 
-/// See journal/bug-mode-1.md.
+/// See journal/bugs/open/client/mode-1.md.
 #[cfg(unix)]
 #[test]
 #[should_panic(expected = "other users can read the size and times of profile.db")]
@@ -203,12 +208,13 @@ fn get_message_id(index: u32) -> Digest {
     qcf_crypto::hash::hash_labeled("message", &index)
 }
 
+fn create_entry(index: u32) -> InboxEntry {
+    let (log, kind) = (LogId { period: 0, mailbox: 0 }, MessageKind::Request { sender: None });
+    let fields = (get_message_id(index), log, u64::from(index), format!("{index:0360}"), kind);
+    InboxEntry::new(borsh::from_slice(&borsh::to_vec(&fields).unwrap()).unwrap(), None)
+}
+
 fn add_messages(profile: &Profile, indexes: std::ops::Range<u32>) {
-    let create_entry = |index| {
-        let (log, kind) = (LogId { period: 0, mailbox: 0 }, MessageKind::Request { sender: None });
-        let fields = (get_message_id(index), log, u64::from(index), format!("{index:0360}"), kind);
-        InboxEntry::new(borsh::from_slice(&borsh::to_vec(&fields).unwrap()).unwrap(), None)
-    };
     profile
         .write(|it| indexes.map(create_entry).try_for_each(|entry| it.add_message(&entry)))
         .unwrap();
@@ -273,6 +279,44 @@ fn damaged_missing_or_exchanged_block_is_reported() {
         let kind = profile.list_messages().unwrap_err().kind;
         assert!(matches!(kind, ProfileErrorKind::Damaged(_)), "{statement}");
     }
+}
+
+/// journal/bugs/fixed/revocation/revocation-damaged-thread.md
+#[test]
+fn damaged_request_verifies_nothing_in_its_thread_and_changes_no_other_thread() {
+    let directory = tempfile::tempdir().unwrap();
+    let profile = Profile::open(&directory, None).unwrap();
+    let mut revocations = RevocationList::default();
+    let generation = Generation { time_s: 1, nonce: 1 };
+    revocations.push_entry(RevocationEntry::new(&Digest([1; 32]), generation));
+    let network = TestNetwork::new(4, 0, 1).network;
+    profile.write(|it| it.summarize_revocations(&network, &revocations)).unwrap();
+    let add_request = |index, first_index, is_follow_up, revoked_sender| {
+        let mut entry = create_entry(index);
+        let thread_id = Some(get_message_id(first_index));
+        entry.message = Message { thread_id, is_follow_up, revoked_sender, ..entry.message };
+        profile.write(|it| it.add_message(&entry)).unwrap();
+    };
+    let revoked_sender = Address::parse("ada@news.example").ok();
+    add_request(0, 0, false, revoked_sender.clone());
+    // These fill the first segment.
+    add_messages(&profile, 1..1000);
+    add_request(1000, 0, false, None);
+    add_request(1001, 1001, false, revoked_sender);
+    add_request(1002, 1001, false, None);
+    add_request(1003, 1003, false, None);
+    add_request(1004, 1003, true, None);
+    let list_unverified_positions = || {
+        let messages = profile.list_newest_messages(0, 5).unwrap();
+        Vec::from_iter(
+            messages.iter().filter(|it| it.is_unverified_follow_up).map(|it| it.position),
+        )
+    };
+    assert_eq!(list_unverified_positions(), [1002, 1000]);
+
+    profile.write(|it| it.write_block(BlockKind::InboxSegment, 0, &[0xff; 64])).unwrap();
+    assert!(matches!(profile.list_messages().unwrap_err().kind, ProfileErrorKind::Damaged(_)));
+    assert_eq!(list_unverified_positions(), [1002, 1000]);
 }
 
 #[test]

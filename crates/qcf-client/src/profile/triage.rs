@@ -139,10 +139,15 @@ impl Transaction<'_> {
         }
         let answered_ids = self.list_answered_ids()?;
         let answered_replies = self.list_answered_replies()?;
-        self.scan_entries(summaries, |MessageSummary { id, .. }, InboxEntry { message, .. }| {
-            let answered_reply = answered_replies.get(id).copied();
-            Some(Message { is_answered: answered_ids.contains(id), answered_reply, ..message })
-        })
+        let mut messages = self.scan_entries(
+            summaries,
+            |MessageSummary { id, .. }, InboxEntry { message, .. }| {
+                let answered_reply = answered_replies.get(id).copied();
+                Some(Message { is_answered: answered_ids.contains(id), answered_reply, ..message })
+            },
+        )?;
+        self.mark_forgeable_follow_ups(&mut messages, &answered_replies)?;
+        Ok(messages)
     }
 
     /// Returns them oldest first.

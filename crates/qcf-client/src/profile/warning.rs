@@ -106,7 +106,7 @@ impl Transaction<'_> {
             let is_named = match warning.mailbox {
                 Mailbox::Reply(id) => request_ids.contains(&id),
                 // It would show that the profile has written.
-                Mailbox::Random(_) => self.count::<SentRequest>()? == 0,
+                Mailbox::Random(_) | Mailbox::Shared(_) => self.count::<SentRequest>()? == 0,
                 _ => false,
             };
             if is_named {

@@ -29,6 +29,8 @@ pub(super) enum Update {
         position: u64,
     },
     Page(Arc<QueuedPage>, QueueAllowance),
+    /// A page that a revoked device stores without trying it.
+    HeldPage(Arc<QueuedPage>, QueueAllowance),
     End(DownloadScope, Option<DownloadEnd>),
     /// The last update of a session. The sender is dropped once it is committed.
     Finish(Box<SessionResult>, oneshot::Sender<()>),
@@ -116,6 +118,7 @@ impl Commit {
         transaction.store_network(&network)?;
         // The list is no older than any update, and no queued page may be newer than the stored one.
         transaction.merge_revocations(&client.core)?;
+        transaction.release_held_pages(&network)?;
         let (keys, schedule) = (self.keys.reload(transaction, &network)?, network.get_schedule());
 
         let changes = &self.changes;
@@ -158,6 +161,8 @@ impl Commit {
                         _ => transaction.enqueue_page(page, start)?,
                     }
                 }
+                Update::HeldPage(..) if changes.is_disk_full => {}
+                Update::HeldPage(page, allowance) => transaction.hold_page(page, *allowance)?,
                 Update::End(scope, end) => {
                     if let Some(DownloadEnd { checkpoint, .. }) = end {
                         let time = AgreedTime::new(*schedule, checkpoint.get_header());

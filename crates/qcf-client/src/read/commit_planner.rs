@@ -76,7 +76,7 @@ impl CommitPlanner {
 
     pub fn add_update(&mut self, update: Update, now: Instant) {
         match update {
-            Update::Page(_, allowance)
+            Update::Page(_, allowance) | Update::HeldPage(_, allowance)
                 if self.pending_updates.len()
                     >= MAX_PENDING_UPDATE_COUNT.max(allowance.count_max_updates()) =>
             {

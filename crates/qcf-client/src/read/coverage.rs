@@ -105,8 +105,10 @@ impl Completeness {
         selection: Selection,
         are_downloads_fresh: bool,
     ) -> Freshness {
-        let needs_keys =
-            !matches!(selection, Selection::One(Mailbox::Reply(_) | Mailbox::Random(_)));
+        let needs_keys = !matches!(
+            selection,
+            Selection::One(Mailbox::Reply(_) | Mailbox::Random(_) | Mailbox::Shared(_))
+        );
         // A concurrent send, a renewal or a listing can add to what the call had planned.
         let is_missing = |status: &MailboxStatus| {
             status.state != MailboxState::Checked
@@ -181,7 +183,14 @@ impl Profile {
 impl Transaction<'_> {
     pub(crate) fn get_completeness(&self) -> StorageResult<Completeness> {
         let (latest_time, subscriptions) = (self.get_agreed_time()?, self.list_subscriptions()?);
-        let mailboxes = subscriptions.iter().map(|it| get_mailbox_status(it, latest_time));
+        let mut mailboxes = Vec::new();
+        for mut subscription in subscriptions {
+            // A held record needs a registration before the servers delete its period.
+            if let Some(period) = self.find_first_held_period(subscription.mailbox)? {
+                subscription.first_open_period = period.min(subscription.first_open_period);
+            }
+            mailboxes.push(get_mailbox_status(&subscription, latest_time));
+        }
         let mut warnings = self.list::<Warning>()?;
         warnings.sort_by_key(|warning| (warning.periods.start, warning.mailbox));
         let last_key_period = self.get::<Identity>(&())?.map(|identity| identity.last_period);
@@ -189,7 +198,7 @@ impl Transaction<'_> {
         let revoked =
             revocation.map(|it| KeyStatus::Revoked { time_ms: u64::from(it.time_s) * 1000 });
         Ok(Completeness {
-            mailboxes: mailboxes.collect(),
+            mailboxes,
             untried_record_count: self.count_untried_records()?,
             key_status: revoked.or(last_key_period
                 .zip(latest_time)

@@ -50,7 +50,11 @@ impl SnapshotRows {
     /// Returns whether a sync can be deferred: its last downloads have finished, and the servers keep
     /// every unread record for another day. The device's clock can only prevent a deferral.
     pub(crate) fn allows_deferral(&self, device_time: SystemTime) -> bool {
-        let Some(agreed_time) = self.agreed_time else { return false };
+        let Some(agreed_time) = self.agreed_time else {
+            // A new profile awaits no record, and must not show a relay that it is new.
+            let subscriptions = self.list_subscriptions();
+            return subscriptions.iter().all(|it| it.is_unstarted() && !it.is_unfinished);
+        };
         let device_time = device_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let time = device_time.max(Duration::from_millis(agreed_time.time_ms));
         self.list_subscriptions().iter().all(|subscription| {

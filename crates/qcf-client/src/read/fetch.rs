@@ -118,8 +118,8 @@ impl Client {
     /// it again.
     ///
     /// A profile without an address reads its [random mailbox](Mailbox::Random). Every sync also makes one
-    /// upload, which is a [queued note](Self::queue_draft) or padding, so it takes 3 s at least and needs a
-    /// time budget of about 10 s. A sync with a queued note can return later, so never let the time of the
+    /// upload, which is a [queued note](Self::queue_draft) or padding, so it takes 4 s at least and needs a
+    /// time budget of about 15 s. A sync with a queued note can return later, so never let the time of the
     /// next one depend on that, or on the queue.
     ///
     /// It also collects the receipts that are due, as [`Self::resolve_outbox`] does.
@@ -165,7 +165,7 @@ impl Client {
         listing: Option<Listing>,
     ) -> Result<FetchReport, Error> {
         let deadline = options.start_time_budget();
-        let (state, download_deadline) =
+        let (prepared, download_deadline) =
             (self.prepare_sync().await?, get_download_deadline(deadline));
         let mut plan = self.plan_fetch(Selection::Due, options).await?;
         plan.first_operation =
@@ -176,7 +176,7 @@ impl Client {
         });
         match is_postponed {
             true => Ok(self.skip_upload(read.await?).await),
-            false => self.upload_during(read, state, download_deadline, downloads).await,
+            false => self.upload_during(read, prepared, download_deadline, downloads).await,
         }
     }
 

@@ -39,6 +39,7 @@ pub enum Content {
         part: Option<PartPosition>,
         sender: Option<Address>,
         revoked_sender: Option<Address>,
+        generations: RequestGenerations,
         capability: ReplyCapability,
     },
     /// A further request by whoever knows the secret of the thread.
@@ -57,6 +58,15 @@ pub enum Content {
     },
     /// A device has registered the address.
     Notice(VerifiedOwnership),
+}
+
+/// Tells which revoked devices know the secret of a request, and so the token of its thread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestGenerations {
+    /// That of the key that has opened it.
+    pub recipient: Option<Generation>,
+    /// That of its proven sender when it was opened.
+    pub sender: Option<Generation>,
 }
 
 /// Where a record belongs in a note of several.
@@ -165,11 +175,11 @@ impl Keyring {
         first_key: &'a PreparedKey,
         period: u32,
         expiry_s: u32,
-    ) -> impl Iterator<Item = &'a PreparedKey> {
+    ) -> impl Iterator<Item = (Option<Generation>, &'a PreparedKey)> {
         let later = self.generation_keys.get(&period).map_or(&[][..], Vec::as_slice).iter();
-        let starts = later.clone().map(|(it, key)| (it.get_first_expiry_s(), key));
+        let starts = later.clone().map(|(it, key)| (it.get_first_expiry_s(), (Some(*it), key)));
         let ends = later.map(|(it, _)| it.get_last_earlier_expiry_s()).chain([u32::MAX]);
-        let keys = [(0, first_key)].into_iter().chain(starts).zip(ends);
+        let keys = [(0, (None, first_key))].into_iter().chain(starts).zip(ends);
         keys.filter_map(move |((start, key), end)| (start..=end).contains(&expiry_s).then_some(key))
     }
 
@@ -182,7 +192,8 @@ impl Keyring {
     ) -> Option<Content> {
         let (address, key) = self.identity_keys.get(&log.period)?;
         let mut keys = self.list_keys(key, log.period, record.get_expiry_s());
-        let (plaintext, secret) = keys.find_map(|key| record.decrypt(key, log))?;
+        let (recipient, (plaintext, secret)) =
+            keys.find_map(|(generation, key)| Some((generation, record.decrypt(key, log)?)))?;
         let mut revoked_sender = None;
         let (body, capability) = (plaintext.get_body(), ReplyCapability::new(record, &secret));
         let capability = capability.with_mailbox(plaintext.get_reply_mailbox());
@@ -221,7 +232,10 @@ impl Keyring {
             RecordKind::Reply | RecordKind::Backup | RecordKind::AcceptedBackup => return None,
         };
         let (note, part) = decode_note(note, link);
-        Some(Content::Request { note, part, sender, revoked_sender, capability })
+        let sender_generation =
+            sender.as_ref().and_then(|it| revocations.get_generation(network, it));
+        let generations = RequestGenerations { recipient, sender: sender_generation };
+        Some(Content::Request { note, part, sender, revoked_sender, generations, capability })
     }
 }
 

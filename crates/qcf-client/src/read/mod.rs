@@ -44,7 +44,7 @@ pub(crate) use self::{
 pub use self::{
     coverage::{Completeness, KeyStatus, MailboxState, MailboxStatus},
     fetch::{FetchOptions, FetchProgress},
-    keyring::{Content, Decryptor, Keyring, PartPosition},
+    keyring::{Content, Decryptor, Keyring, PartPosition, RequestGenerations},
     report::{FetchReport, MailboxRead},
     subscription::Mailbox,
     watch::WatchEvent,

@@ -8,6 +8,8 @@
 //! what the page queue would hold if every record took the longest possible time. The queue itself then
 //! stays below two windows.
 
+mod held_pages;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     LogId, Record,
@@ -169,9 +171,12 @@ impl Transaction<'_> {
         };
         let (period, end) = (page.log.period, page.start + page.records.len() as u64);
         let (start, mut counts) = (subscription.get_cursor(period), self.get_queue_counts()?);
+        let untried_count = counts.untried_count + self.count_held_records()?;
+        let free_count =
+            QueueCounts { untried_count, ..counts }.count_free_records(allowance.window);
         if period < subscription.first_open_period
             || !(page.start..end).contains(&start)
-            || end - start > counts.count_free_records(allowance.window)
+            || end - start > free_count
         {
             return Ok(None);
         }

@@ -62,9 +62,9 @@ impl Selection {
         match self {
             Self::All | Self::Due => InputError::NoMailbox,
             Self::One(Mailbox::Own | Mailbox::NoticeArchive) => InputError::NotRegistered,
-            Self::One(Mailbox::Reply(_) | Mailbox::Desk(_) | Mailbox::Random(_)) => {
-                InputError::NotPolled
-            }
+            Self::One(
+                Mailbox::Reply(_) | Mailbox::Desk(_) | Mailbox::Random(_) | Mailbox::Shared(_),
+            ) => InputError::NotPolled,
         }
     }
 }
@@ -84,7 +84,7 @@ impl Client {
         let snapshot = self.profile.get_snapshot()?;
         self.profile.load_snapshot_network(&snapshot, &self.core)?;
         let rows = &*snapshot.rows;
-        // The replies to a request may arrive in the own mailbox, or in the random one.
+        // The replies to a request may arrive in the own mailbox, the random one or a shared one.
         if let Selection::One(mailbox) = selection
             && let Some(request) = rows.get_polled_request(mailbox)
         {
@@ -197,7 +197,7 @@ fn create_target(
             let start_time_ms = subscription.get_random_start_ms(network.get_schedule());
             (prefix.to_selector(), u32::MAX, Some(start_time_ms))
         }
-        Mailbox::Reply(_) => {
+        Mailbox::Reply(_) | Mailbox::Shared(_) => {
             let request = rows.get_polled_request(mailbox)?;
             let capability = request.key.get_capability();
             (

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::decryption::{DecryptedRecord, TriedPage};
-use crate::{Digest, Message, MessageKind, Profile, ProfileError, profile::LogPosition};
+use crate::{Digest, Message, MessageKind, Profile, ProfileError, profile::ThreadStart};
 
 pub(super) type MessageListener = Arc<dyn Fn(Vec<Message>) + Send + Sync>;
 
@@ -17,8 +17,8 @@ pub(super) struct Preview {
     listener: MessageListener,
     /// The ids of the messages, and for notices those of their devices.
     shown_ids: Mutex<HashSet<Digest>>,
-    /// The log position of the earliest request of each thread, which may not be committed yet.
-    thread_starts: Mutex<HashMap<Digest, LogPosition>>,
+    /// The earliest request of each thread, which may not be committed yet.
+    thread_starts: Mutex<HashMap<Digest, ThreadStart>>,
 }
 
 impl Preview {
@@ -39,10 +39,13 @@ impl Preview {
                 let DecryptedRecord { entry: Some(mut entry), part, .. } = decrypted? else {
                     continue;
                 };
+                let start = self.record_request(&entry.message);
                 entry.message.is_follow_up |=
-                    self.record_request(&entry.message) && transaction.claims_thread(&entry)?;
-                // Only a commit joins the parts of a note.
-                messages.extend(part.is_none().then_some(entry.message));
+                    start.is_some() && transaction.claims_thread(&entry)?;
+                // Only a commit joins the parts of a note, and has the whole thread of a follow-up.
+                let is_final =
+                    part.is_none() && !transaction.may_be_forgeable(&entry.message, start)?;
+                messages.extend(is_final.then_some(entry.message));
             }
             Ok(messages)
         })?;
@@ -61,17 +64,17 @@ impl Preview {
         }
     }
 
-    /// Returns whether `message` is a request, and follows one of its thread that has been shown.
-    fn record_request(&self, message: &Message) -> bool {
+    /// If `message` is a request that follows one of its thread which has been shown, returns the earliest.
+    fn record_request(&self, message: &Message) -> Option<ThreadStart> {
         let (MessageKind::Request { .. }, Some(thread_id)) = (&message.kind, message.thread_id)
         else {
-            return false;
+            return None;
         };
-        let (position, mut starts) = (message.get_log_position(), self.thread_starts.lock());
-        let start = starts.entry(thread_id).or_insert(position);
-        if position.precedes(*start) {
-            *start = position;
+        let (request, mut starts) = (ThreadStart::from(message), self.thread_starts.lock());
+        let start = starts.entry(thread_id).or_insert(request);
+        if request.position.precedes(start.position) {
+            *start = request;
         }
-        start.precedes(position)
+        start.position.precedes(request.position).then_some(*start)
     }
 }

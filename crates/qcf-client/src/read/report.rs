@@ -62,8 +62,10 @@ impl FetchReport {
         session: SessionResult,
         Summary { messages, mut completeness, .. }: Summary,
     ) -> Self {
-        completeness.deferred_until_ms = (completeness.latest_time_ms.zip(session.deferral_delay))
-            .map(|(time_ms, delay)| time_ms + delay.as_millis() as u64);
+        // Before the first checkpoint, it counts from zero, as `time_ms` does.
+        let latest_time_ms = completeness.latest_time_ms.unwrap_or_default();
+        completeness.deferred_until_ms =
+            session.deferral_delay.map(|delay| latest_time_ms + delay.as_millis() as u64);
         let freshness = completeness.decide_freshness(session.selection, session.is_fresh());
         let ends = session.downloads.iter().flat_map(|downloaded| &downloaded.end);
         let time_ms = ends.map(|end| end.get_time_ms()).min().or(completeness.latest_time_ms);

@@ -1,7 +1,7 @@
 //! Holds a download's updates back until the client has the revocations of their checkpoint.
 //!
-//! So no name is verified against an older list, and a revoked device moves no cursor past a request that
-//! it can read once it has registered again. The call for the list follows from headers alone.
+//! So no name is verified against an older list, and a revoked device keeps every request that it can
+//! read once it has registered again. The call for the list follows from headers alone.
 
 use qcf_protocol::{VerifiedCheckpoint, registration::Claim};
 use tokio::{
@@ -20,7 +20,7 @@ pub(super) enum GateInput {
     End(Option<VerifiedCheckpoint>),
 }
 
-/// Passes on each update of `inputs`, except for pages once the device of `claim` is revoked.
+/// Passes on each update of `inputs`. Once the device of `claim` is revoked, each page is a held one.
 pub(super) async fn forward_updates(
     operation: &Operation,
     claim: Option<&Claim>,
@@ -42,7 +42,9 @@ pub(super) async fn forward_updates(
                 is_revoked |= claim.is_some_and(|it| list.is_revoked(&operation.get_network(), it));
                 checked_count = list.get_count();
             }
-            GateInput::Update(Update::Page(..)) if is_revoked => {}
+            GateInput::Update(Update::Page(page, allowance)) if is_revoked => {
+                on_update(Update::HeldPage(page, allowance))
+            }
             GateInput::Update(update) => on_update(update),
             GateInput::Checkpoint(_) | GateInput::End(_) => {}
         }

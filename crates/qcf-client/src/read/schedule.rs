@@ -38,7 +38,7 @@ pub(super) fn draw_due_delay(mailbox: Mailbox, rng: &mut impl Rng) -> Duration {
         Mailbox::Own | Mailbox::NoticeArchive | Mailbox::Desk(_) | Mailbox::Random(_) => {
             MEAN_OWN_DUE_DELAY
         }
-        Mailbox::Reply(_) => MEAN_REPLY_DUE_DELAY,
+        Mailbox::Reply(_) | Mailbox::Shared(_) => MEAN_REPLY_DUE_DELAY,
     };
     loop {
         let delay = MIN_DUE_DELAY + draw_poisson_interval(mean - MIN_DUE_DELAY, rng);

@@ -28,6 +28,9 @@ pub enum Mailbox {
     /// The one that a profile without an address reads from its first sync on. The replies to its requests
     /// to one recipient arrive there.
     Random(MailboxPrefix),
+    /// That of the replies to several restored requests, which named one random mailbox. It is read like a
+    /// single [`Self::Reply`], since a read for each would show that they are no decoys.
+    Shared(MailboxPrefix),
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,10 +91,12 @@ impl DownloadEnd {
 }
 
 impl Mailbox {
-    /// Returns `None` unless this is a reply mailbox.
+    /// Returns `None` unless this is the reply mailbox of one request.
     pub fn get_request_id(self) -> Option<Digest> {
         match self {
-            Self::Own | Self::NoticeArchive | Self::Desk(_) | Self::Random(_) => None,
+            Self::Own | Self::NoticeArchive | Self::Desk(_) | Self::Random(_) | Self::Shared(_) => {
+                None
+            }
             Self::Reply(id) => Some(id),
         }
     }
@@ -128,7 +133,7 @@ impl Subscription {
         match self.mailbox {
             Mailbox::NoticeArchive => self.due_time_ms.is_some(),
             Mailbox::Desk(_) => self.due_time_ms == Some(DORMANT_DUE_TIME_MS),
-            Mailbox::Own | Mailbox::Reply(_) | Mailbox::Random(_) => false,
+            Mailbox::Own | Mailbox::Reply(_) | Mailbox::Random(_) | Mailbox::Shared(_) => false,
         }
     }
 
@@ -230,8 +235,19 @@ impl SnapshotRows {
 
     /// Like [`Transaction::get_polled_request`].
     pub(super) fn get_polled_request(&self, mailbox: Mailbox) -> Option<&OpenRequest> {
-        self.requests.get(&mailbox.get_request_id()?)
+        match mailbox {
+            Mailbox::Shared(_) => find_latest_request(self.requests.values(), mailbox),
+            _ => self.requests.get(&mailbox.get_request_id()?),
+        }
     }
+}
+
+/// Returns the one of `requests` whose replies arrive in `mailbox` for longest.
+fn find_latest_request<'a>(
+    requests: impl IntoIterator<Item = &'a OpenRequest>,
+    mailbox: Mailbox,
+) -> Option<&'a OpenRequest> {
+    requests.into_iter().filter(|it| it.mailbox == mailbox).max_by_key(|it| it.get_polling_end_ms())
 }
 
 /// Omits the dormant ones.
@@ -341,7 +357,10 @@ impl Transaction<'_> {
         let mut finished_requests = Vec::new();
         for request in self.list::<OpenRequest>()? {
             let subscription = self.get::<Subscription>(&request.mailbox)?;
-            if subscription.is_none_or(|it| it.has_passed_replies(&request, &schedule)) {
+            let held_period = self.find_first_held_period(request.mailbox)?;
+            if subscription.is_none_or(|it| it.has_passed_replies(&request, &schedule))
+                && held_period.is_none_or(|it| it > request.get_last_period(&schedule))
+            {
                 finished_requests.push(request);
             }
         }
@@ -415,11 +434,14 @@ impl Transaction<'_> {
         }
     }
 
-    /// Returns the anonymous request whose replies arrive in `mailbox`.
+    /// Returns the anonymous request whose replies arrive in `mailbox`, or the latest of a shared one.
     pub(crate) fn get_polled_request(
         &self,
         mailbox: Mailbox,
     ) -> StorageResult<Option<OpenRequest>> {
-        mailbox.get_request_id().map_or(Ok(None), |id| self.get(&id))
+        match mailbox {
+            Mailbox::Shared(_) => Ok(find_latest_request(&self.list()?, mailbox).cloned()),
+            _ => mailbox.get_request_id().map_or(Ok(None), |id| self.get(&id)),
+        }
     }
 }

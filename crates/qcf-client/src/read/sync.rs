@@ -6,12 +6,12 @@ use tokio::time::Instant;
 use super::budget::Downloads;
 use crate::{
     Client, Error, FetchReport, ProfileError, QueueDelay, SyncUpload,
-    send::{DownloadGuards, SyncState},
+    send::{DownloadGuards, PreparedUpload},
 };
 
 impl Client {
     /// Precedes the plan and every connection.
-    pub(super) async fn prepare_sync(&self) -> Result<SyncState, ProfileError> {
+    pub(super) async fn prepare_sync(&self) -> Result<PreparedUpload, ProfileError> {
         let core = self.core.clone();
         let prepare = self.profile.run_blocking(move |profile| {
             profile.open_random_mailbox(&core.get_network())?;
@@ -21,7 +21,7 @@ impl Client {
                 transaction.load_sync_state()
             })
         });
-        prepare.await
+        Ok(self.prepare_upload(prepare.await?).await)
     }
 
     /// Makes the upload and collects the due receipts while `read` runs, and adds both to its report. A
@@ -29,11 +29,11 @@ impl Client {
     pub(super) async fn upload_during(
         &self,
         read: impl Future<Output = Result<FetchReport, Error>>,
-        state: SyncState,
+        prepared: PreparedUpload,
         deadline: Instant,
         downloads: &Downloads,
     ) -> Result<FetchReport, Error> {
-        let guards = DownloadGuards::default();
+        let (origin, guards) = (Instant::now(), DownloadGuards::default());
         let (read_guard, collection_guard) =
             (guards.read.subscribe(), guards.collection.subscribe());
         let release_guard = async {
@@ -51,7 +51,7 @@ impl Client {
         let time_budget = deadline - Instant::now();
         let read =
             self.collect_receipts_during(read, Some(time_budget), &guards.read, collection_guard);
-        let upload = self.run_sync_upload(state, deadline, &guards);
+        let upload = self.run_sync_upload(prepared, origin, deadline, &guards);
         let (report, upload) = tokio::join!(biased; read, upload);
         Ok(self.add_upload(report?, upload).await)
     }

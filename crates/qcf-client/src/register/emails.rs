@@ -181,7 +181,7 @@ mod tests {
         assert_eq!(upload_count, 12);
     }
 
-    /// A change of a server's candidate cancels its upload. See `journal/bug-remail-3.md`.
+    /// A change of a server's candidate cancels its upload. See `journal/bugs/fixed/transport/remail-3.md`.
     #[test]
     fn server_that_refuses_every_copy_cancels_another_servers_upload_once_at_most() {
         let copies = Vec::from_iter((0..9).map(|index| vec![index]));

@@ -11,15 +11,22 @@ use qcf_protocol::{
     },
     roster::get_quorum,
 };
-use tokio::{sync::mpsc::UnboundedSender, time::sleep};
+use tokio::{
+    sync::{mpsc::UnboundedSender, watch},
+    time::sleep,
+};
 
 use super::{
     session::{Challenges, Session},
+    shares::SharePage,
     state::{Evidence, State, Status, wait_until},
     window::Permits,
     work::WorkSolver,
 };
-use crate::core::RoundTrips;
+use crate::{
+    core::{Fault, RoundTrips},
+    transport::ErrorKind,
+};
 
 /// How long a resumed registration reads its source before it asks for a missing code again.
 const RESEND_DELAY: RoundTrips = RoundTrips(10);
@@ -33,12 +40,13 @@ const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
 const MAX_DNS_RETRY_COUNT: usize = 4;
 
 impl Session<'_> {
-    /// Passes on the token and then the sealed shares of the server at `index`, both unverified.
+    /// Passes on the token and then the sealed shares of the server at `index` for each of `pages`, all
+    /// unverified. A server that lags skips the pages that a quorum has answered.
     pub async fn run_exchange(
         &self,
         index: ServerIndex,
         tokens: &UnboundedSender<(ServerIndex, multisig::Signature)>,
-        shares: &UnboundedSender<(ServerIndex, Vec<u8>)>,
+        mut pages: watch::Receiver<SharePage>,
     ) {
         let stored_token = self.state.borrow().attempt.responses.tokens.get(&index).copied();
         let token = match stored_token {
@@ -57,11 +65,15 @@ impl Session<'_> {
         wait_until(self.state, |state| state.attempt.notice.is_some()).await;
         let Some(notice) = self.state.borrow().attempt.notice.clone() else { return };
         let (sealing_key, signature) = self.signed_sealing_key;
-        let request =
-            ShareRequest { token, notice, sealing_key, signature, history: self.history.clone() };
-        match self.call_until_answered(index, Step::CollectShares(Box::new(request))).await {
-            RegistrationResponse::Shares(sealed) => drop(shares.send((index, sealed))),
-            response => self.record_failure(index, &response),
+        loop {
+            let SharePage { history, answers } = pages.borrow_and_update().clone();
+            let request =
+                ShareRequest { token, notice: notice.clone(), sealing_key, signature, history };
+            match self.call_until_answered(index, Step::CollectShares(Box::new(request))).await {
+                RegistrationResponse::Shares(sealed) => drop(answers.send((index, sealed))),
+                response => return self.record_failure(index, &response),
+            }
+            let Ok(()) = pages.changed().await else { return };
         }
     }
 
@@ -104,6 +116,10 @@ impl Session<'_> {
             result = operation.run_with_timeout(operation.start_stopwatch(), get_rest, call).await;
             self.edit_server(index, |server| server.timeout_count += u32::from(result.is_none()));
         }
+        let is_down = matches!(&result, Some(Err(Fault::Transport(error))) if error.kind == ErrorKind::QuorumUnreachable);
+        self.state.send_if_modified(|state| {
+            std::mem::replace(&mut state.servers[usize::from(index)].is_down, is_down) != is_down
+        });
         match result? {
             Ok(Response::Registration(RegistrationResponse::Refused(
                 Refusal::OutdatedEpoch | Refusal::OtherGeneration,

@@ -1,7 +1,7 @@
 //! Registration: proving an address to each server, posting its notice, and collecting key shares.
 //!
 //! [`Client::register`] resumes from the profile and stores the keys there. [`Register::register`]
-//! does the same without storage. `docs/registration.md` describes the exchange.
+//! does the same without storage. `docs/reference/registration.md` describes the exchange.
 
 mod attempt;
 mod emails;

@@ -10,6 +10,7 @@ use qcf_protocol::{
 
 use super::{
     RegisterError,
+    exchange::RETRY_BACKOFF,
     session::{Answers, HEDGE_WIDTH, Session},
 };
 use crate::{
@@ -92,11 +93,28 @@ impl Session<'_> {
         &self,
         submission: &Submission,
     ) -> Result<Option<ReceiptProof>, RegisterError> {
-        match self.operation.with_hedge_width(HEDGE_WIDTH).submit(submission).await {
-            Outcome::Saved(receipt) => Ok(receipt.get_proof().to_log_proof()),
-            Outcome::Unknown(UnknownCause::Timeout(error))
-            | Outcome::Refused(Refusal::NeverSent(error)) => Err(error.into()),
-            _ => Ok(None),
+        let operation = self.operation.with_hedge_width(HEDGE_WIDTH);
+        let stopwatch = operation.start_stopwatch();
+        let mut backoff = operation.create_backoff(RETRY_BACKOFF);
+        loop {
+            match operation.submit(submission).await {
+                Outcome::Saved(receipt) => return Ok(receipt.get_proof().to_log_proof()),
+                // Blocks are full, or the servers are slow. To give up would waste all their work so far.
+                Outcome::Unknown(UnknownCause::Timeout(error))
+                | Outcome::Refused(Refusal::NeverSent(error)) => {
+                    let delay = backoff.draw_delay(&mut rand::rng());
+                    // No attempt starts after the step's timeout.
+                    let is_timed_out =
+                        || self.state.borrow().is_step_timed_out(&operation, stopwatch);
+                    if !is_timed_out() {
+                        tokio::time::sleep(delay).await;
+                    }
+                    if is_timed_out() {
+                        return Err(error.into());
+                    }
+                }
+                _ => return Ok(None),
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! The counts that a registration shows its user.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use qcf_protocol::{ServerIndex, registration::ProofError};
 
@@ -30,9 +30,23 @@ pub struct Progress {
     /// In [`RegisterError::CodesMissing`](super::RegisterError::CodesMissing), why the source could not
     /// read every message.
     pub source_failure: Option<String>,
+    /// Servers that have not answered for a timeout, which is 12 s, while no quorum is left without them.
+    /// The pointer keeps the error that holds a `Progress` small.
+    pub awaited_servers: Arc<Vec<ServerIndex>>,
 }
 
 impl Progress {
+    /// Returns a warning that names [`Self::awaited_servers`], if there are any.
+    pub fn describe_awaited_servers(&self) -> Option<String> {
+        let servers = &self.awaited_servers;
+        (!servers.is_empty()).then(|| {
+            format!(
+                "servers {servers:?} have not answered, and too few others are left; the network has a \
+                 quorum, so the registration waits for them"
+            )
+        })
+    }
+
     pub(super) fn describe_missing_codes(&self) -> String {
         let Self { code_count, server_count, quorum, foreign_code_count, challenged_count, .. } =
             self;

@@ -3,8 +3,8 @@
 use qcf_protocol::{
     Network,
     registration::{
-        AddressDigests, Claim, ClaimScope, Generation, MAX_HISTORY_LENGTH, OwnershipCertificate,
-        Revocation, RevocationError, RevocationList,
+        AddressDigests, Claim, ClaimScope, Generation, OwnershipCertificate, Revocation,
+        RevocationError, RevocationList,
     },
 };
 
@@ -37,7 +37,7 @@ pub(super) fn list_history(
 ) -> Vec<Generation> {
     let mut history = revocations.list_history(network, &claim.address);
     history.extend(claim.get_key_generation().filter(|_| is_pending(claim, network, revocations)));
-    history.split_off(history.len().saturating_sub(MAX_HISTORY_LENGTH))
+    history
 }
 
 /// Returns the difficulty of the work for the revocation of `claim`.

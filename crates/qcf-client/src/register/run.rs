@@ -261,7 +261,7 @@ async fn supervise(
     let (mut progress_time, mut max_answer_count) = (Instant::now(), 0);
     let max_duration = options.proof_timeout.saturating_add(MAX_CALL_DURATION);
     loop {
-        let progress = changes.borrow_and_update().get_progress();
+        let mut progress = changes.borrow_and_update().get_progress();
         let answer_count = progress.token_count
             + progress.valid_share_count
             + state.borrow().emails.count_refusing_servers();
@@ -271,10 +271,14 @@ async fn supervise(
             let error = operation.describe_timeout("key shares");
             return Err(TimeoutError { timeout: max_duration, ..error }.into());
         }
+        let viability = state.borrow().check_viability(operation, stopwatch, options.proof_timeout);
+        if viability.is_ok() {
+            progress.awaited_servers = state.borrow().list_awaited_servers(operation).into();
+        }
         if reported.replace(progress.clone()).as_ref() != Some(&progress) {
             on_event(Event::Progress(progress));
         }
-        state.borrow().check_viability(operation, stopwatch, options.proof_timeout)?;
+        viability?;
         let _ = timeout(CHECK_INTERVAL, changes.changed()).await;
     }
 }

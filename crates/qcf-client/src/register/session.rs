@@ -16,9 +16,7 @@ use qcf_crypto::{
 use qcf_protocol::{
     Network, ServerIndex,
     archive::ARCHIVE_FLAG,
-    registration::{
-        Claim, Generation, PostedNotice, ShareRequest, list_generation_keys, to_seconds,
-    },
+    registration::{Claim, Generation, PostedNotice, ShareRequest, to_seconds},
     roster::get_fault_limit,
 };
 use tokio::sync::{mpsc, watch};
@@ -27,6 +25,7 @@ use super::{
     RegisterError, Registered,
     attempt::round_claim_time,
     revocation::list_history,
+    shares::SharePage,
     state::{Server, State},
     window::CallWindow,
     work::WorkSolver,
@@ -129,18 +128,20 @@ impl<'a> Session<'a> {
     /// Returns `None` if the session is outdated, and another must take over.
     pub async fn run(&self) -> Result<Option<Registered>, RegisterError> {
         let (token_sender, tokens) = mpsc::unbounded_channel();
-        let (share_sender, shares) = mpsc::unbounded_channel();
+        let (page, shares) = SharePage::new(self.get_latest_history());
+        let pages = watch::Sender::new(page);
         let call_servers = async {
             let indexes = 0..self.network.get_config().roster.members.len() as ServerIndex;
-            let exchanges =
-                indexes.clone().map(|index| self.run_exchange(index, &token_sender, &share_sender));
+            let exchanges = indexes
+                .clone()
+                .map(|index| self.run_exchange(index, &token_sender, pages.subscribe()));
             let uses_email = self.state.borrow().uses_email;
             let polls = indexes.filter(|_| uses_email).map(|index| self.poll_intake(index));
             tokio::join!(join_all(exchanges), join_all(polls));
             pending::<Infallible>().await
         };
         tokio::select! {
-            result = self.obtain_keys(tokens, shares) => result,
+            result = self.obtain_keys(tokens, shares, &pages) => result,
             result = self.wait_until_outdated() => result.map(|()| None),
             never = call_servers => match never {},
         }
@@ -162,16 +163,17 @@ impl<'a> Session<'a> {
         &self,
         mut tokens: Answers<multisig::Signature>,
         shares: Answers<Vec<u8>>,
+        pages: &watch::Sender<SharePage>,
     ) -> Result<Option<Registered>, RegisterError> {
         let claim_tables = self.claim.list_tables(&self.network);
         let (posted, mut verifier) = tokio::join!(
             self.obtain_notice(&mut tokens),
-            self.create_share_verifier(&claim_tables)
+            self.create_share_verifier(&claim_tables, self.get_latest_history())
         );
         let Some(posted) = posted? else { return Ok(None) };
         let tables = posted.list_key_tables(&self.claim, &self.network);
         if tables != claim_tables {
-            verifier = self.create_share_verifier(&tables).await;
+            verifier = self.create_share_verifier(&tables, self.get_latest_history()).await;
         }
         let PostedNotice { notice, receipt: notice_receipt, .. } = posted;
         let (mut keys, certificate, valid_share_count) =
@@ -179,11 +181,8 @@ impl<'a> Session<'a> {
         // The certificate did not need these, but their senders are named all the same.
         let late_tokens = std::iter::from_fn(|| tokens.try_recv().ok()).collect();
         self.verify_tokens(late_tokens, Claim::encode_token_message).await?;
-        let generation_ids =
-            list_generation_keys(self.network.get_schedule(), &tables, &self.history);
-        let generation_keys = generation_ids.into_iter().zip(keys.split_off(tables.len()));
         let generation_keys =
-            generation_keys.map(|((period, it), key)| (period, it, key)).collect();
+            self.collect_generation_keys(&tables, keys.split_off(tables.len()), pages).await?;
         let mut keys = BTreeMap::from_iter(tables.into_iter().zip(keys));
         let archive_keys = keys.split_off(&ARCHIVE_FLAG);
         let credential = Credential {

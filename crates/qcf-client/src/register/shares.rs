@@ -1,6 +1,6 @@
 //! Opens and verifies the servers' key shares, and combines them.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use qcf_crypto::{
     ibe::IdentityKey,
@@ -10,9 +10,13 @@ use qcf_crypto::{
 use qcf_protocol::{
     ServerIndex, VerifyError,
     error::Field,
-    registration::{Claim, OwnershipCertificate, ShareRequest},
+    registration::{
+        Claim, Generation, MAX_HISTORY_LENGTH, OwnershipCertificate, ShareRequest,
+        list_generation_keys,
+    },
 };
 use rayon::{iter::Either, prelude::*};
+use tokio::sync::{mpsc, watch};
 
 use super::{
     session::{Answers, Session},
@@ -20,13 +24,59 @@ use super::{
 };
 use crate::blocking::run_blocking;
 
+/// One round of requests for shares. An address needs a second only after 16 revocations.
+#[derive(Clone)]
+pub(super) struct SharePage {
+    pub history: Vec<Generation>,
+    pub answers: mpsc::UnboundedSender<(ServerIndex, Vec<u8>)>,
+}
+
+impl SharePage {
+    pub fn new(history: &[Generation]) -> (Self, Answers<Vec<u8>>) {
+        let (answers, receiver) = mpsc::unbounded_channel();
+        (Self { history: history.to_vec(), answers }, receiver)
+    }
+}
+
 impl Session<'_> {
+    /// Returns the generations of the first [`SharePage`].
+    pub fn get_latest_history(&self) -> &[Generation] {
+        &self.history[self.history.len().saturating_sub(MAX_HISTORY_LENGTH)..]
+    }
+
+    /// Returns the key of each of `tables` under each generation that can have a record in it, oldest
+    /// generation first. `latest_keys` are those of the first page, and further `pages` get the others.
+    pub async fn collect_generation_keys(
+        &self,
+        tables: &[u32],
+        latest_keys: Vec<IdentityKey>,
+        pages: &watch::Sender<SharePage>,
+    ) -> Result<Vec<(u32, Generation, IdentityKey)>, VerifyError> {
+        let list_ids = |history: &[Generation]| {
+            list_generation_keys(self.network.get_schedule(), tables, history).into_iter()
+        };
+        let mut keys = BTreeMap::from_iter(list_ids(self.get_latest_history()).zip(latest_keys));
+        let missing_ids = list_ids(&self.history).filter(|id| !keys.contains_key(id));
+        let mut earlier_history = Vec::from_iter(missing_ids.map(|(_, generation)| generation));
+        earlier_history.dedup();
+        for history in earlier_history.chunks(MAX_HISTORY_LENGTH) {
+            let (page, answers) = SharePage::new(history);
+            pages.send_replace(page);
+            let verifier = self.create_share_verifier(tables, history).await?;
+            let (mut page_keys, ..) = self.collect_keys(verifier, answers).await?;
+            keys.extend(list_ids(history).zip(page_keys.split_off(tables.len())));
+        }
+        // A generation has at least the same periods in a part of the history as in all of it.
+        Ok(list_ids(&self.history).map(|id| (id.0, id.1, keys[&id].clone())).collect())
+    }
+
     pub async fn create_share_verifier(
         &self,
         tables: &[u32],
+        history: &[Generation],
     ) -> Result<Arc<ShareVerifier>, VerifyError> {
         let network = self.network.clone();
-        let identities = self.claim.encode_table_identities(&network, tables, &self.history);
+        let identities = self.claim.encode_table_identities(&network, tables, history);
         run_blocking(move || {
             let polynomial = PublicPolynomial::decode(&network.get_config().roster.polynomial)?;
             Ok(Arc::new(ShareVerifier::new(polynomial, &identities, &mut rand::rng())))
@@ -58,7 +108,7 @@ impl Session<'_> {
                 run_blocking(move || verifier.verify_shares(batch, &mut rand::rng())).await;
             valid_shares.extend(valid);
             self.state.send_modify(|state| {
-                state.valid_share_count = valid_shares.len();
+                state.valid_share_count = state.valid_share_count.max(valid_shares.len());
                 let members = &self.network.get_config().roster.members;
                 for (server, member) in state.servers.iter_mut().zip(members) {
                     server.is_rejected |= invalid.contains(&member.share_index.into());

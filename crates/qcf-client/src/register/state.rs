@@ -66,6 +66,8 @@ pub(super) struct Server {
     pub failed_attempt_count: usize,
     /// The attempts of all calls that have timed out. It is then slow or withholds, and is not unreachable.
     pub timeout_count: u32,
+    /// Whether its last attempt found it unreachable, together with more servers than may fail.
+    pub is_down: bool,
     /// The indexes that it has had since the claim's time, one of which its mail names.
     code_indexes: BTreeSet<ServerIndex>,
     /// The codes that it has refused, and that another server may accept.
@@ -250,6 +252,7 @@ impl State {
                 .get_email_refusal()
                 .filter(|reason| *reason != ProofError::MissingAttestation),
             source_failure: None,
+            awaited_servers: Arc::default(),
         }
     }
 

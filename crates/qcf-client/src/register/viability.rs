@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qcf_protocol::roster::get_fault_limit;
+use qcf_protocol::{ServerIndex, roster::get_fault_limit};
 
 use super::{
     RegisterError,
@@ -13,7 +13,7 @@ use crate::core::{Operation, RoundTrips, Stopwatch};
 /// A registration that lacks codes still waits this long for a server to accept its challenge.
 const GRACE_PERIOD: RoundTrips = RoundTrips(20);
 /// While fresh checkpoints arrive there is no outage, so one of f + 1 silent servers is honest and slow. A
-/// server then fails only after this many timeouts.
+/// server then fails only after this many timeouts, unless the relays report it as [`Server::is_down`].
 const SLOW_SERVER_TIMEOUT_FACTOR: u32 = 9;
 /// Retries can keep a slow link busy, so after this many failures link time no longer excuses a server.
 const MAX_EXCUSED_ATTEMPT_COUNT: usize = 3;
@@ -29,8 +29,7 @@ impl State {
     ) -> Result<(), RegisterError> {
         let fault_limit = get_fault_limit(self.servers.len());
         let has_failed = |server: &Server| {
-            server.is_rejected
-                || matches!(server.status, Status::Refused(_))
+            server.is_excluded()
                 || matches!(server.status, Status::Calling(stopwatch) if self.is_timed_out(operation, server, stopwatch))
         };
         if self.list_servers(|_, server| has_failed(server)).len() > fault_limit {
@@ -92,12 +91,27 @@ impl State {
         })
     }
 
+    /// Returns whether a step that any server can answer, and that started with `stopwatch`, has failed.
+    pub fn is_step_timed_out(&self, operation: &Operation, stopwatch: Stopwatch) -> bool {
+        self.is_timed_out(operation, &Server::default(), stopwatch)
+    }
+
     /// Returns whether `server`, which has not answered since the start of `stopwatch`, counts as failed.
     fn is_timed_out(&self, operation: &Operation, server: &Server, stopwatch: Stopwatch) -> bool {
         let timeout = operation.get_timeout();
-        let is_outage = server.has_expired(operation, self.fresh_stopwatch, timeout);
+        let is_outage =
+            server.is_down || server.has_expired(operation, self.fresh_stopwatch, timeout);
         let factor = if is_outage { 1 } else { SLOW_SERVER_TIMEOUT_FACTOR };
         server.has_expired(operation, stopwatch, factor * timeout)
+    }
+
+    /// Returns the servers that have been silent for a timeout, if no quorum is left without them.
+    pub fn list_awaited_servers(&self, operation: &Operation) -> Vec<ServerIndex> {
+        let is_silent =
+            |server: &Server| server.is_unanswered_for(operation, operation.get_timeout());
+        let missing_servers = self.list_servers(|_, it| it.is_excluded() || is_silent(it));
+        let is_blocked = missing_servers.len() > get_fault_limit(self.servers.len());
+        self.list_servers(|_, server| is_blocked && !server.is_rejected && is_silent(server))
     }
 
     /// Returns whether a quorum has answered, and the others have had time to.
@@ -145,6 +159,10 @@ fn find_link_failure(operation: &Operation) -> Option<RegisterError> {
 }
 
 impl Server {
+    fn is_excluded(&self) -> bool {
+        self.is_rejected || matches!(self.status, Status::Refused(_))
+    }
+
     fn is_unanswered_for(&self, operation: &Operation, duration: Duration) -> bool {
         matches!(self.status, Status::Calling(it) if self.has_expired(operation, it, duration))
     }

@@ -216,7 +216,11 @@ impl Transaction<'_> {
         id: &Digest,
     ) -> StorageResult<Option<(BackupKey, ReplyKey, SentRequest)>> {
         let (
-            Some(OpenRequest { mailbox: Mailbox::Reply(_) | Mailbox::Random(_), key, .. }),
+            Some(OpenRequest {
+                mailbox: Mailbox::Reply(_) | Mailbox::Random(_) | Mailbox::Shared(_),
+                key,
+                ..
+            }),
             Some(sent),
         ) = (self.get(id)?, self.get::<SentRequest>(id)?)
         else {

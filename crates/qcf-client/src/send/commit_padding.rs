@@ -1,5 +1,5 @@
 //! Hides the duration of a commit that lies between two steps on the wire. That duration depends on
-//! what is stored and on the size of the profile. See journal/bug-timing-1.md.
+//! what is stored and on the size of the profile. See journal/bugs/fixed/client/timing-1.md.
 
 use std::{ops::Range, time::Duration};
 

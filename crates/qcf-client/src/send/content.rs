@@ -1,7 +1,7 @@
 //! A draft that has passed its checks, and the records that it becomes.
 
 use qcf_protocol::{
-    Address, Digest, Network, Submission,
+    Address, Network, Submission,
     constants::SLOT_LIFETIME_MS,
     note::{EncodedNote, MAX_PART_COUNT, NoteField, PartLink},
     registration::{NamedSender, NoteTooLong},
@@ -29,7 +29,8 @@ enum Target {
     },
     FollowUp {
         request: SentRequest,
-        reply_id: Digest,
+        /// That of the reply that it answers.
+        session_key: SessionKey,
     },
     /// `recipient` is the sender of a named request.
     Reply {
@@ -97,11 +98,12 @@ impl Transaction<'_> {
                 let Some(entry) = self.get_inbox_entry(request_id)? else {
                     return Ok(Err(InputError::UnknownId));
                 };
-                match entry.message.get_request_id() {
-                    Some(answered_id) => (self.get::<SentRequest>(&answered_id)?)
-                        .map(|request| Target::FollowUp { request, reply_id: *request_id })
-                        .ok_or(InputError::RequestDeleted),
-                    None => check_reply(entry),
+                match &entry.message.kind {
+                    MessageKind::Reply { request_id, session_key } => (self
+                        .get::<SentRequest>(request_id)?)
+                    .map(|request| Target::FollowUp { request, session_key: session_key.clone() })
+                    .ok_or(InputError::RequestDeleted),
+                    _ => check_reply(entry),
                 }
             }
         })
@@ -218,8 +220,8 @@ impl Target {
                 let token = key.get_capability().derive_thread_token();
                 Ok(SealedDraft::from_request((submission, key), recipient, token, sender.is_some()))
             }
-            Self::FollowUp { request: SentRequest { address, token, .. }, reply_id } => {
-                let record = builder.create_follow_up(address, token, reply_id, field)?;
+            Self::FollowUp { request: SentRequest { address, token, .. }, session_key } => {
+                let record = builder.create_follow_up(address, token, session_key, field)?;
                 Ok(SealedDraft::from_request(record, address, token.clone(), false))
             }
             Self::Reply { recipient, capability } => {

@@ -53,8 +53,9 @@ pub use self::{
     sync_upload::{QueueDelay, SyncUpload},
 };
 pub(crate) use self::{
-    drafts::SentDraft, note_size::format_characters, sync_store::SyncState,
-    sync_upload::DownloadGuards,
+    drafts::SentDraft,
+    note_size::format_characters,
+    sync_upload::{DownloadGuards, PreparedUpload},
 };
 use crate::{
     Client, Error,

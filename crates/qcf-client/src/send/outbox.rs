@@ -7,13 +7,13 @@ use qcf_protocol::{
 };
 
 use super::{
-    Draft, SendStatus, backup_status::PendingBackup, log_search::OutcomeSearch, queue::QueuedSend,
-    status::SendEvent,
+    Draft, Recipient, SendStatus, backup_status::PendingBackup, log_search::OutcomeSearch,
+    queue::QueuedSend, status::SendEvent,
 };
 use crate::{
     Client, InputError, Profile, ProfileError,
     codename::{AcceptedRequest, RestoredRequest, SavedBackup},
-    profile::{Entry, OpenRequest, SentRequest, StorageResult, Transaction},
+    profile::{Entry, OpenRequest, ReplyGeneration, SentRequest, StorageResult, Transaction},
 };
 
 /// A record that this profile has sent. [`Profile::get_sent_draft`] returns its note.
@@ -227,6 +227,10 @@ impl Transaction<'_> {
         network: &Network,
     ) -> StorageResult<Result<(), InputError>> {
         let id = entry.get_id();
+        let answered_id = match draft.recipient {
+            Recipient::SenderOf { request_id } if entry.session_key.is_some() => Some(request_id),
+            _ => None,
+        };
         if let Err(error) = self.attach_draft(draft, id)? {
             return Ok(Err(error));
         }
@@ -234,6 +238,9 @@ impl Transaction<'_> {
         if let Some((request, sent_request)) = request {
             self.put(sent_request)?;
             self.open_request(request, entry.get_log().period)?;
+        }
+        if let Some(request_id) = answered_id {
+            self.record_reply_generation(id, request_id)?;
         }
         if record_count > 1 {
             self.put(&RecordCount { id, count: record_count as u8 })?;
@@ -374,6 +381,7 @@ impl Transaction<'_> {
         self.delete::<OutcomeSearch>(id)?;
         self.delete::<AcceptedRequest>(id)?;
         self.delete::<RecordCount>(id)?;
+        self.delete::<ReplyGeneration>(id)?;
         self.delete_collection(id)?;
         self.delete_resend(id)?;
         self.delete_sent_draft(id)?;

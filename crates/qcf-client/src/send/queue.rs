@@ -168,8 +168,7 @@ impl Transaction<'_> {
     }
 
     fn list_sync_differences(&self) -> StorageResult<Vec<SyncDifference>> {
-        let is_counted =
-            |it: &Mailbox| matches!(it, Mailbox::Own | Mailbox::Reply(_) | Mailbox::Random(_));
+        let is_counted = |it: &Mailbox| !matches!(it, Mailbox::NoticeArchive | Mailbox::Desk(_));
         let mailboxes = self.list_subscriptions()?.into_iter().map(|it| it.mailbox);
         let extra_count = mailboxes.filter(is_counted).count().saturating_sub(1);
         let has_pending_receipt = !self.list_collectable_sends(Caller::Sync)?.is_empty();

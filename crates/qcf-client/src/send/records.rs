@@ -4,7 +4,7 @@ use std::fmt;
 
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Address, Digest, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Submission,
+    Address, LogId, MailboxSelector, Network, Plaintext, Record, RecordKind, Submission,
     backup::{BackupKey, RequestBackup},
     constants::{MAX_NOTE_SIZE, SLOT_LIFETIME_MS},
     mixing::MixingSlot,
@@ -97,17 +97,17 @@ impl<'a> RecordBuilder<'a> {
         )
     }
 
-    /// Encrypts a request that continues the thread of `token`, in answer to the reply `reply_id`.
+    /// Encrypts a request that continues the thread of `token`, in answer to the reply with `session_key`.
     pub fn create_follow_up(
         &self,
         recipient: &Address,
         token: &ThreadToken,
-        reply_id: &Digest,
+        session_key: &SessionKey,
         note: &impl AsRef<NoteField>,
     ) -> Result<(Submission, ReplyKey), InputError> {
         let ephemeral = Ephemeral::generate(&mut rand::rng());
         let field = note.as_ref().as_bytes();
-        let plaintext = (token.create_follow_up(field, ReplyTag::new(reply_id)))
+        let plaintext = (token.create_follow_up(field, ReplyTag::new(session_key)))
             .map_err(|_| InputError::FollowUpTooLong { size: field.len() })?;
         Ok(self.encrypt_request(recipient, &ephemeral, &plaintext))
     }

@@ -1,7 +1,8 @@
 //! The one upload of a sync: a queued note, or padding.
 //!
-//! Each step on the wire starts at a time that follows from earlier steps on the wire. A note that is not
-//! ready by then waits for the next sync, so neither its work nor its commit shows. See journal/one-sync-shape.md.
+//! Each request starts at a fixed time after the sync's first connection: the first step boundary after the
+//! responses that it needs. No dial waits for the profile. A note that is not ready in time waits for the next
+//! sync, so neither its work nor its commit shows. See journal/decisions/one-sync-shape.md.
 
 use std::{fmt, sync::Arc, time::Duration};
 
@@ -20,10 +21,12 @@ use super::sync_store::{
 };
 use crate::{
     Client, InputError, ProfileError, SyncDifference,
-    core::{FreshTerms, Operation, Outcome, RoundTrips, Traffic, WorkPool},
+    core::{FreshTerms, Operation, Outcome, Traffic, WorkPool},
     read::has_slow_link,
 };
 
+/// Longer than the device's own work between a response and the next request.
+const STEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The time that every sync leaves for sealing a note, and for its own commit and that of its read.
 const COMMIT_TIME: Duration = Duration::from_secs(2);
 /// A sync waits this long at most for its downloads, whose pace the sealing of a note could change.
@@ -34,8 +37,6 @@ const MAX_SLOW_DOWNLOAD_WAIT: Duration = Duration::from_secs(60);
 const WORK_TIME_PER_EVALUATION: Duration = Duration::from_micros(400);
 /// Every sync has a work window if one of this length suffices, as on a local cluster.
 const MIN_WORK_WINDOW: Duration = Duration::from_millis(500);
-/// What a time budget must leave for the upload and its response.
-const UPLOAD_TIME: RoundTrips = RoundTrips(20);
 /// A sync downloads the manifests of an unconfirmed upload for this long, and the next one continues.
 const MAX_MANIFEST_TIME: Duration = Duration::from_secs(60);
 
@@ -81,9 +82,19 @@ pub(crate) struct DownloadGuards {
     pub collection: watch::Sender<()>,
 }
 
+/// What an upload takes from the profile before the first connection. No operation has connected yet.
+pub(crate) struct PreparedUpload {
+    operation: Operation,
+    last_beacon: Option<LastBeacon>,
+    /// With the operation for its manifests.
+    abandoned_upload: Option<(UnconfirmedUpload, Operation)>,
+}
+
 /// One call of [`Client::run_sync_upload`].
 struct UploadCall<'a> {
     client: &'a Client,
+    /// When the first connection was established.
+    origin: Instant,
     deadline: Instant,
     download_guards: &'a DownloadGuards,
     report: Mutex<SyncUpload>,
@@ -113,16 +124,39 @@ impl fmt::Display for QueueDelay {
 }
 
 impl Client {
+    pub(crate) async fn prepare_upload(&self, state: SyncState) -> PreparedUpload {
+        let SyncState { last_beacon, abandoned_upload } = state;
+        let prepare_operation = async || {
+            let operation = self.core.start_operation();
+            operation.prepare_dial().await;
+            operation
+        };
+        let abandoned_upload = match abandoned_upload {
+            Some(upload) => Some((upload, prepare_operation().await)),
+            None => None,
+        };
+        // One server at a time, since a lying one can tell a note from padding.
+        let operation = prepare_operation().await.with_hedge_width(1);
+        PreparedUpload { operation, last_beacon, abandoned_upload }
+    }
+
     /// Makes the upload of a sync, and then does the work for the next queued note, until `deadline`.
     /// It has no error, which would discard the messages of the sync's read.
     pub(crate) async fn run_sync_upload(
         &self,
-        state: SyncState,
+        prepared: PreparedUpload,
+        origin: Instant,
         deadline: Instant,
         download_guards: &DownloadGuards,
     ) -> SyncUpload {
-        let call = UploadCall { client: self, deadline, download_guards, report: Mutex::default() };
-        if self.store_transitions_during(Box::pin(call.run_steps(state))).await.is_err() {
+        let call = UploadCall {
+            client: self,
+            origin,
+            deadline,
+            download_guards,
+            report: Mutex::default(),
+        };
+        if self.store_transitions_during(Box::pin(call.run_steps(prepared))).await.is_err() {
             call.report.lock().delay = Some(QueueDelay::Storage);
         }
         call.report.into_inner()
@@ -140,22 +174,31 @@ impl Client {
 }
 
 impl UploadCall<'_> {
-    async fn run_steps(&self, state: SyncState) -> Result<(), ProfileError> {
+    async fn run_steps(&self, prepared: PreparedUpload) -> Result<(), ProfileError> {
         let (core, profile) = (&self.client.core, &self.client.profile);
         if !core.get_network().get_config().parameters.has_server_mixing {
             self.record_delay(Some(QueueDelay::NoSlot));
             return Ok(());
         }
-        let SyncState { last_beacon, abandoned_upload } = state;
-        // One server at a time, since a lying one can tell a note from padding.
-        let operation = core.start_operation().with_hedge_width(1);
-        let Ok(Ok(terms)) = timeout_at(self.deadline, operation.get_sync_terms()).await else {
+        let PreparedUpload { operation, last_beacon, abandoned_upload } = prepared;
+        let get_terms = async {
+            operation.connect_for_terms().await?;
+            self.wait_for_next_step().await;
+            operation.get_sync_terms().await
+        };
+        let Ok(Ok(terms)) = timeout_at(self.deadline, get_terms).await else {
             self.close_connection(operation);
             self.record_delay(Some(QueueDelay::Network));
             return Ok(());
         };
+        let terms_time = Instant::now();
         self.wait_for_downloads(&operation).await;
-        let (terms, work_end, upload_time) = self.schedule_upload(&operation, terms, last_beacon);
+        let start = self.wait_for_next_step().await;
+        let (terms, work_end, upload_time) =
+            self.schedule_upload(&operation, terms, last_beacon, start);
+        // A work window, or a slow link's downloads, would use up the upload's whole timeout.
+        let has_long_pause = work_end > start + MIN_WORK_WINDOW || has_slow_link(&operation);
+        let step_start = if has_long_pause { work_end } else { terms_time };
 
         let (sender, receiver) = oneshot::channel();
         let commit = async {
@@ -167,10 +210,12 @@ impl UploadCall<'_> {
         };
         let use_network = async {
             sleep_until(upload_time).await;
-            let end = self.upload_once(operation, &terms, receiver).await;
+            let end = self.upload_once(operation, &terms, step_start, receiver).await;
             let time_ms = terms.terms.checkpoint.estimate_time_ms();
-            match abandoned_upload.filter(|upload| upload.slot.end_ms <= time_ms) {
-                Some(upload) => (end, Some((upload.id, self.read_slot(upload, time_ms).await))),
+            match abandoned_upload.filter(|(upload, _)| upload.slot.end_ms <= time_ms) {
+                Some((upload, operation)) => {
+                    (end, Some((upload.id, self.read_slot(operation, upload, time_ms).await)))
+                }
                 None => (end, None),
             }
         };
@@ -200,14 +245,14 @@ impl UploadCall<'_> {
     }
 
     /// Returns the terms with the upload's slots, the end of the work window, and the time of the upload.
-    /// Without a slot or enough time, the upload is padding that leaves at once.
+    /// Without a slot or enough time, the upload is padding that leaves at `start`.
     fn schedule_upload(
         &self,
         operation: &Operation,
         terms: FreshTerms,
         last_beacon: Option<LastBeacon>,
+        start: Instant,
     ) -> (UploadTerms, Instant, Instant) {
-        let start = Instant::now();
         let spare_time = self.deadline.checked_duration_since(start + get_reserved_time(operation));
         let first_slot = terms.list_slots(operation, start + COMMIT_TIME).first().map(|it| it.slot);
         let window = first_slot.map(|slot| select_work_window(&slot, last_beacon));
@@ -247,6 +292,7 @@ impl UploadCall<'_> {
         &self,
         operation: Operation,
         terms: &UploadTerms,
+        step_start: Instant,
         mut stored: oneshot::Receiver<Option<SentSubmission>>,
     ) -> UploadEnd {
         // The device may have slept beyond the slot.
@@ -257,7 +303,7 @@ impl UploadCall<'_> {
         let is_late = || {
             terms.slot_keys.first().is_none_or(|it| terms.terms.may_have_reached(it.slot.end_ms))
         };
-        let upload = operation.upload_padded(sent, &is_late);
+        let upload = operation.upload_padded(sent, step_start, &is_late);
         let result = timeout_at(self.deadline, upload).await;
         self.close_connection(operation);
         let is_confirmed = matches!(result, Ok(Ok(_)));
@@ -273,11 +319,15 @@ impl UploadCall<'_> {
         }
     }
 
-    /// Downloads the manifests of the slot of `upload`, on a connection of its own.
-    async fn read_slot(&self, upload: UnconfirmedUpload, time_ms: u64) -> SlotResult {
+    /// Downloads the manifests of the slot of `upload`, on the connection of `operation`.
+    async fn read_slot(
+        &self,
+        operation: Operation,
+        upload: UnconfirmedUpload,
+        time_ms: u64,
+    ) -> SlotResult {
         let query = ManifestQuery { slot: upload.slot, first_index: 0, last_index: u16::MAX };
-        let (operation, progress) =
-            (self.client.core.start_operation(), Mutex::new(upload.progress));
+        let progress = Mutex::new(upload.progress);
         let download = operation.download_manifest(&query, time_ms, &progress);
         let result =
             timeout_at(self.deadline.min(Instant::now() + MAX_MANIFEST_TIME), download).await;
@@ -322,6 +372,14 @@ impl UploadCall<'_> {
         };
     }
 
+    /// Returns the time of that step.
+    async fn wait_for_next_step(&self) -> Instant {
+        let step_count = self.origin.elapsed().div_duration_f64(STEP_INTERVAL) as u32 + 1;
+        let time = self.origin + STEP_INTERVAL * step_count;
+        sleep_until(time).await;
+        time
+    }
+
     fn close_connection(&self, operation: Operation) {
         self.report.lock().traffic += operation.get_traffic();
     }
@@ -335,7 +393,7 @@ impl UploadCall<'_> {
 
 /// Returns the time from the end of the work window to the upload's response.
 fn get_reserved_time(operation: &Operation) -> Duration {
-    COMMIT_TIME + operation.get_delay(UPLOAD_TIME)
+    COMMIT_TIME + operation.get_delay(Operation::PADDED_UPLOAD_DELAY)
 }
 
 /// Returns how long a sync waits for work before its upload, with a queued note or without. A device that

@@ -1,7 +1,7 @@
 //! What one call does for one pending record: it repeats an interrupted upload, and asks for the receipt.
 //!
 //! A turn waits for no commit, whose duration could show what a concurrent fetch has decrypted. See
-//! journal/bug-store-2.md.
+//! journal/bugs/fixed/client/store-2.md.
 
 use std::time::Duration;
 

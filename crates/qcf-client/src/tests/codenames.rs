@@ -2,17 +2,17 @@
 
 use std::{collections::BTreeSet, fs};
 
-use qcf_protocol::{ReadRequest, Request};
+use qcf_protocol::{Layout, ReadRequest, Request, constants::MAX_MAILBOX_BITS};
 
 use super::{
     note_parts::create_long_text,
     pair::Pair,
     simulated_mixing::MixingBehavior,
-    simulation::Call,
+    simulation::{Call, Simulation},
     threads::{exchange_note, list_thread_notes},
     user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
 };
-use crate::{Client, Codename, Digest, FetchOptions, Profile};
+use crate::{Client, Codename, Digest, FetchOptions, Mailbox, Profile};
 
 async fn restore_user(pair: &Pair, codename: &Codename) -> (User, Vec<Digest>) {
     let user = User::new(&pair.simulation);
@@ -94,6 +94,91 @@ async fn reads_after_a_restore_are_the_same_whatever_it_found() {
     }
     let count_warnings = |it: &User| it.get_profile().get_completeness().unwrap().warnings.len();
     assert_eq!(devices.each_ref().map(count_warnings), [3, 0]);
+}
+
+/// Returns Bob and a source with a codename, on a network in which distinct mailboxes do not collide. All of
+/// her requests name one mailbox, which is that of the first unless `has_synced`.
+async fn prepare_shared_mailbox(has_synced: bool) -> (std::sync::Arc<Simulation>, User, User) {
+    let simulation = Simulation::new(4);
+    simulation.change_parameters(|parameters| {
+        let (first_period, mailbox_bits) = (2, MAX_MAILBOX_BITS);
+        let layout = Layout { first_period, mailbox_bits, ..parameters.layouts[0].clone() };
+        parameters.layouts.push(layout);
+    });
+    simulation.advance_time(91 * DAY_MS);
+    let (bob, source) = (User::register(&simulation, &get_bob()), User::new(&simulation));
+    source.get_codename().await.unwrap();
+    if !has_synced {
+        let _ = source.send_saved(&get_bob(), "first").await;
+    }
+    for _ in 0..2 {
+        source.sync(&FetchOptions::default()).await.unwrap();
+    }
+    (simulation, bob, source)
+}
+
+/// journal/bugs/fixed/client/restore-mailbox-1.md
+#[tokio::test(start_paused = true)]
+async fn restore_reads_a_mailbox_once_however_many_requests_named_it() {
+    for has_synced in [true, false] {
+        let (simulation, bob, source) = prepare_shared_mailbox(has_synced).await;
+        for _ in usize::from(!has_synced)..5 {
+            let _ = source.send_saved(&get_bob(), "tip").await;
+        }
+        for message in bob.fetch_fresh().await.messages {
+            let _ = bob.reply(&message.id, &create_note("answer")).await.unwrap();
+        }
+        let devices = [(); 2].map(|()| User::new(&simulation));
+        for (device, owner) in devices.iter().zip([&source, &bob]) {
+            let codename = owner.get_codename().await.unwrap();
+            device.restore_requests(&get_bob(), &codename).await.unwrap();
+        }
+        for (day_count, expected_count, reply_count) in
+            [(0, 4, 5), (30, 4, 0), (5, 4, 0), (0, 0, 0)]
+        {
+            simulation.advance_time(day_count * DAY_MS);
+            let mut observations = Vec::new();
+            for (device, reply_count) in devices.iter().zip([reply_count, 0]) {
+                simulation.take_calls();
+                let report = device.fetch(&FetchOptions::default()).await;
+                assert_eq!(report.map_or(0, |it| it.messages.len()), reply_count);
+                let requests =
+                    Vec::from_iter(simulation.take_calls().into_iter().filter_map(|it| {
+                        match it.request {
+                            Request::Read(ReadRequest::Mailbox(request)) => Some(request),
+                            _ => None,
+                        }
+                    }));
+                let queries = BTreeSet::from_iter(requests.iter().map(|it| &it.query.0));
+                assert_eq!((requests.len(), queries.len()), (expected_count, expected_count));
+                observations.push(Vec::from_iter(requests.iter().map(|it| it.origin.first_period)));
+            }
+            assert_eq!(observations[0], observations[1]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_that_joins_a_shared_mailbox_gets_its_earlier_reply_and_outlasts_the_others() {
+    let (simulation, bob, source) = prepare_shared_mailbox(true).await;
+    let (codename, device) = (source.get_codename().await.unwrap(), User::new(&simulation));
+    let mut ids = Vec::new();
+    for note in ["first", "second", "third"] {
+        ids.extend(source.send_saved(&get_bob(), note).await.id);
+        bob.fetch_fresh().await;
+        let _ = bob.reply(ids.last().unwrap(), &create_note(note)).await.unwrap();
+        // This moves the cursors past the reply, for which the device has no key yet.
+        let _ = device.fetch(&FetchOptions::default()).await;
+        device.restore_requests(&get_bob(), &codename).await.unwrap();
+        assert_eq!(list_notes(&device.fetch_fresh().await), [note]);
+        assert_eq!(device.get_profile().list_mailboxes().unwrap().len(), 4);
+    }
+    device.get_profile().delete_all(&ids[..2]).unwrap();
+    let _ = bob.reply(&ids[2], &create_note("last")).await.unwrap();
+    let options = FetchOptions::default().with_mailbox(Mailbox::Reply(ids[2]));
+    assert_eq!(list_notes(&device.fetch(&options).await.unwrap()), ["last"]);
+    device.get_profile().delete(&ids[2]).unwrap();
+    assert_eq!(device.get_profile().list_mailboxes().unwrap().len(), 3);
 }
 
 #[tokio::test(start_paused = true)]

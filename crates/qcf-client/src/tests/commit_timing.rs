@@ -238,7 +238,7 @@ async fn check_call_during_commit(
     }
 }
 
-/// journal/bug-store-2.md
+/// journal/bugs/fixed/client/store-2.md
 #[tokio::test(start_paused = true)]
 async fn due_and_overdue_receipts_are_collected_while_a_commit_holds_the_profile() {
     for (is_watch, delay_ms) in [(true, 0), (false, 0), (true, DAY_MS), (false, DAY_MS)] {
@@ -250,7 +250,7 @@ async fn due_and_overdue_receipts_are_collected_while_a_commit_holds_the_profile
     }
 }
 
-/// journal/bug-store-2.md
+/// journal/bugs/fixed/client/store-2.md
 #[tokio::test(start_paused = true)]
 async fn interrupted_upload_is_repeated_while_a_commit_holds_the_profile() {
     for is_watch in [true, false] {
@@ -259,10 +259,14 @@ async fn interrupted_upload_is_repeated_while_a_commit_holds_the_profile() {
         simulation.set_mixing_behavior(MixingBehavior::StallUpload);
         timeout(Duration::from_secs(5), send_without_waiting(&source)).await.unwrap_err();
         check_call_during_commit(&simulation, &source, is_watch, Call::is_upload).await;
+        // The call was dropped before any commit of its own, so the next transaction applies its mark.
+        let other_process = source.reopen();
+        other_process.get_profile().write(|_| Ok(())).unwrap();
+        assert!(other_process.get_profile().list_outbox().unwrap()[0].is_resubmitted);
     }
 }
 
-/// journal/bug-store-2.md
+/// journal/bugs/fixed/client/store-2.md
 #[tokio::test(start_paused = true)]
 async fn outbox_leaves_the_upload_to_a_running_send_and_so_waits_for_no_commit() {
     let simulation = Simulation::with_slots(4, SLOT_S);
@@ -276,7 +280,7 @@ async fn outbox_leaves_the_upload_to_a_running_send_and_so_waits_for_no_commit()
     assert!(!source.get_profile().list_outbox().unwrap()[0].is_resubmitted);
 }
 
-/// journal/bug-store-2.md
+/// journal/bugs/fixed/client/store-2.md
 #[tokio::test(start_paused = true)]
 async fn watch_starts_a_collection_while_the_last_receipt_waits_for_its_commit() {
     let simulation = Simulation::new(4);
@@ -411,7 +415,7 @@ async fn measure_upload_delay(commit_duration: Duration) -> Duration {
     simulation.find_call_time(Call::is_upload).unwrap() - find_terms_time().unwrap()
 }
 
-/// See journal/bug-timing-1.md.
+/// See journal/bugs/fixed/client/timing-1.md.
 #[tokio::test(start_paused = true)]
 async fn upload_starts_at_the_same_time_after_a_short_and_a_long_commit() {
     let short_delay = measure_upload_delay(Duration::ZERO).await;

@@ -212,7 +212,7 @@ async fn upgrade_repairs_a_damaged_structure_and_hides_no_reply() {
     }
 }
 
-/// journal/bug-privacy-15.md
+/// journal/bugs/fixed/client/privacy-15.md
 #[tokio::test]
 async fn locked_profile_does_not_show_that_a_fetch_has_added_a_block() {
     let simulation = Simulation::new(4);

@@ -57,6 +57,17 @@ async fn queueing_that_the_relay_reports_causes_no_hedging_after_the_first_answe
     assert_eq!(simulation.take_calls().len(), Timing::default().hedge_width);
 }
 
+/// The third round starts after 1.4 s at the latest, and the fourth after 2.4 s at the earliest.
+#[tokio::test(start_paused = true)]
+async fn a_wide_first_round_does_not_widen_the_later_ones() {
+    let (simulation, _) = create_simulation(40, 0);
+    simulation.set_all(Behavior::Silent);
+    let operation = simulation.create_core().start_operation().with_hedge_width(5);
+    let request = operation.get_fresh_checkpoint();
+    assert!(tokio::time::timeout(std::time::Duration::from_millis(2000), request).await.is_err());
+    assert_eq!(simulation.take_calls().len(), 5 + 3 + 2);
+}
+
 /// Each false claim costs the round trip in which it arrives, as a dead server does.
 #[tokio::test(start_paused = true)]
 async fn false_claims_of_overload_cause_no_backoff() {
@@ -104,7 +115,7 @@ async fn second_hedge_round_of_a_send_is_wider_unless_there_is_congestion() {
     }
 }
 
-/// journal/bug-batch-5.md
+/// journal/bugs/fixed/mixing/batch-5.md
 #[tokio::test(start_paused = true)]
 async fn congestion_does_not_postpone_the_slot_of_a_send_whose_terms_came_in_time() {
     let simulation = Simulation::with_slots(4, 1);
@@ -116,7 +127,7 @@ async fn congestion_does_not_postpone_the_slot_of_a_send_whose_terms_came_in_tim
     assert_eq!(select_slot(), expected_slot);
 }
 
-/// journal/bug-upload-5.md
+/// journal/bugs/fixed/transport/upload-5.md
 #[tokio::test(start_paused = true)]
 async fn overloaded_relays_are_not_described_as_a_fault_of_the_device() {
     let (simulation, _) = create_simulation(4, 0);

@@ -12,12 +12,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     simulated_mixing::MixingBehavior,
-    simulation::{Behavior, Call, Simulation},
+    simulation::{Behavior, Call, ROUND_TRIP, Simulation},
     user::{DAY_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
-    Client, Draft, FetchOptions, FetchReport, Freshness, InputError, Mailbox, QueueDelay,
+    Client, Draft, FetchOptions, FetchReport, Freshness, InputError, Mailbox, Profile, QueueDelay,
     QueueReport, Recipient, SendOptions, SendStatus, SyncDifference, SyncUpload,
+    transport::{DialPolicy, DialRefusal},
 };
 
 const SLOT_MS: u64 = 20 * 60 * 1000;
@@ -160,6 +161,43 @@ async fn syncs_have_one_shape_while_a_note_waits_leaves_and_awaits_its_reply() {
     }
 }
 
+/// Any step that takes a few milliseconds longer stands for the work that a profile's contents cause.
+#[tokio::test(start_paused = true)]
+async fn steps_of_a_sync_start_at_fixed_times_after_its_first_connection() {
+    let simulation = create_simulation();
+    let user = User::new(&simulation);
+    let mut step_times = Vec::new();
+    for delay_ms in [1, 7, 13] {
+        simulation.lock().link_delay = Duration::from_millis(delay_ms);
+        let ((calls, _), _) = record_sync(&simulation, &user).await;
+        step_times.push(Vec::from_iter(calls.iter().map(|call| call.0 - calls[0].0)));
+    }
+    assert_eq!(step_times[0].len(), 3);
+    assert!(step_times.iter().all(|times| *times == step_times[0]), "{step_times:?}");
+}
+
+/// A check that ran between the two connections would compete with the read's first commit.
+#[tokio::test(start_paused = true)]
+async fn dial_of_the_upload_is_checked_before_the_first_connection() {
+    const CHECK_TIME: Duration = Duration::from_secs(1);
+    struct SlowPolicy;
+
+    #[async_trait::async_trait]
+    impl DialPolicy for SlowPolicy {
+        async fn check_dial(&self) -> Result<(), DialRefusal> {
+            sleep(CHECK_TIME).await;
+            Ok(())
+        }
+    }
+
+    let simulation = create_simulation();
+    let core =
+        User::new(&simulation).get_core().clone().with_dial_policy(Some(Arc::new(SlowPolicy)));
+    let client = Client::new(core, Profile::open_temporary().unwrap()).unwrap();
+    let ((calls, _), _) = record_sync(&simulation, &client).await;
+    assert_eq!(calls[0].0, CHECK_TIME);
+}
+
 #[tokio::test(start_paused = true)]
 async fn device_that_syncs_rarely_sends_in_the_work_window_that_every_profile_waits() {
     let simulation = create_costly_simulation();
@@ -205,7 +243,7 @@ async fn lost_upload_is_resolved_alike_for_a_note_and_for_padding() {
     }
 }
 
-/// journal/bug-sync-1.md
+/// journal/bugs/fixed/client/sync-1.md
 #[tokio::test(start_paused = true)]
 async fn upload_that_a_relay_delays_beyond_its_slot_ends_alike_for_a_note_and_for_padding() {
     const DELAY_MS: u64 = 120_000;
@@ -249,6 +287,23 @@ async fn upload_that_a_relay_delays_beyond_its_slot_ends_alike_for_a_note_and_fo
 
         empty_queue(&simulation, &source).await;
         assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_ends_one_timeout_after_its_terms_if_no_server_answers_its_upload() {
+    let simulation = create_simulation();
+    let (reader, source) = (User::new(&simulation), User::new(&simulation));
+    run_sync(&source).await;
+    queue(&source, &create_draft("unanswered"));
+    simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+    for user in [&reader, &source] {
+        let start = Instant::now();
+        let ((calls, _), upload) = record_sync(&simulation, user).await;
+        // The terms wait for a block.
+        let duration = start.elapsed() - (calls[1].0 + 5 * ROUND_TRIP);
+        assert!(!upload.is_confirmed);
+        assert!(duration <= user.get_core().get_timing().timeout, "{duration:?}");
     }
 }
 

@@ -262,7 +262,7 @@ async fn restore_after_upgrade(
     report.messages.into_iter().map(|message| message.note).collect()
 }
 
-/// See journal/bug-tombstone-5.md.
+/// See journal/bugs/open/client/tombstone-5.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the deleted reply is in the inbox")]
 async fn restore_brings_back_no_reply_that_an_earlier_release_deleted() {

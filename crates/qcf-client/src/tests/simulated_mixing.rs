@@ -161,7 +161,7 @@ impl State {
         self.mixing.first_unfinished_slot = first_open_slot;
         let open_batches = self.mixing.batches.split_off(&first_open_slot);
         for (slot, records) in std::mem::replace(&mut self.mixing.batches, open_batches) {
-            let cover = ManifestEntry { mailbox: 0, position: 0, fingerprint: [0; 4] };
+            let cover = ManifestEntry { mailbox: 0, position: 0, fingerprint: [0; _] };
             let mut entries = vec![cover; self.mixing.cover_counts.0];
             let mut forged_entries = Vec::new();
             for (submission, behavior) in records {

@@ -184,14 +184,14 @@ fn record_of_a_removed_epoch_loses_no_view_of_a_later_one() {
 }
 
 /// The files of 0.3 cannot tell these two faults from a power loss in the first vote. See
-/// `journal/bug-recheck-5.md`.
+/// `journal/bugs/open/server/recheck-5.md`.
 #[test]
 #[should_panic(expected = "the damaged record hid the lost write")]
 fn zeroed_record_hides_no_lost_write() {
     check_damaged_record_hides_no_lost_write(1, |content| content.fill(0));
 }
 
-/// One checksum cannot tell this damage from a torn write. See `journal/bug-resize-4.md`.
+/// One checksum cannot tell this damage from a torn write. See `journal/bugs/open/server/resize-4.md`.
 #[test]
 #[should_panic(expected = "the damaged record hid the lost write")]
 fn two_flipped_bits_in_a_record_of_over_one_sector_hide_no_lost_write() {

@@ -2,7 +2,7 @@
 //! still gets its share.
 //!
 //! Each dealer shares its master share, and encrypts each evaluation to its member's signing key. The
-//! new shares interpolate the dealings (Desmedt and Jajodia). `docs/reshare.md` is the specification.
+//! new shares interpolate the dealings (Desmedt and Jajodia). `docs/operators/reshare.md` is the specification.
 
 mod dealing;
 mod multiples;

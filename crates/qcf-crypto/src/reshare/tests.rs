@@ -72,6 +72,37 @@ fn every_member_opens_a_share_of_the_same_secret_with_its_own_key_only() {
     }
 }
 
+/// The old sharing has 4 servers, and the new one the same threshold or a higher one.
+#[test]
+fn only_a_threshold_of_shares_of_one_sharing_yields_the_secret() {
+    for member_count in [4, 7] {
+        let mut fixture = Fixture::new(member_count, false);
+        let dealings = [0, 2, 3].map(|dealer| (dealer, fixture.create_dealing(dealer)));
+        let dealings = dealings.each_ref().map(|(dealer, dealing)| (*dealer, dealing));
+        let Fixture { reshare, old_coefficients, signing_keys, .. } = &fixture;
+        let open_share = |(member, key)| {
+            decode_scalar(&reshare.open_share(member, key, &dealings).unwrap()).unwrap()
+        };
+        let new = Vec::from_iter((0..).zip(signing_keys).map(open_share));
+        let old = [0, 1, 2, 3].map(|it| evaluate_polynomial(old_coefficients, to_point(it)));
+        // Each digit in base 3 selects no share, the old one or the new one of a server.
+        for selection in 1..3_u32.pow(member_count.into()) {
+            let list_shares = |digit, shares: &[Scalar]| {
+                let is_selected =
+                    |(index, _): &(u32, _)| selection / 3_u32.pow(*index) % 3 == digit;
+                Vec::from_iter((0..).zip(shares.iter().copied()).filter(is_selected))
+            };
+            let (old, new) = (list_shares(1, &old), list_shares(2, &new));
+            let expected = (new.is_empty() && old.len() >= old_coefficients.len())
+                || (old.is_empty() && new.len() >= reshare.threshold.into());
+            let shares = [old, new].concat();
+            let weights = compute_lagrange_coefficients(shares.iter().map(|(index, _)| *index));
+            let secret: Scalar = shares.iter().zip(weights).map(|(it, weight)| it.1 * weight).sum();
+            assert_eq!(secret == old_coefficients[0], expected, "selection {selection}");
+        }
+    }
+}
+
 #[test]
 fn a_proof_covers_every_field_the_dealer_the_attempt_and_the_keys() {
     let mut fixture = Fixture::new(4, true);
@@ -155,7 +186,7 @@ fn a_table_gives_the_same_products() {
 }
 
 #[test]
-#[ignore = "it prints the costs for docs/reshare.md"]
+#[ignore = "it prints the costs for docs/operators/reshare.md"]
 fn print_costs_for_40_members() {
     let mut fixture = Fixture::new(40, true);
     let start = Instant::now();

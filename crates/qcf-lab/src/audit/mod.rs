@@ -1,4 +1,4 @@
-//! `qcf-lab audit`: measures what servers, relays and sources learn. docs/privacy.md has the
+//! `qcf-lab audit`: measures what servers, relays and sources learn. docs/reference/privacy.md has the
 //! method.
 
 mod classifier;
@@ -56,7 +56,16 @@ pub struct AuditOptions {
     pub crafted_record_count: usize,
     pub observer_pair_count: usize,
     pub sync_pair_count: usize,
+    pub skipped_parts: Vec<AuditPart>,
     pub base_port: Option<u16>,
+}
+
+/// An experiment that no other depends on.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum AuditPart {
+    Syncs,
+    Crafted,
+    Observers,
 }
 
 pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
@@ -72,8 +81,11 @@ pub fn run_audit(options: &AuditOptions) -> Result<Audit> {
         runtime.block_on(run_experiments(&cluster, options, &report_progress))?;
     let network = cluster.network.clone();
     drop(cluster);
-    report_progress("Watching sources");
-    let observers = observers::measure_observers(options.observer_pair_count, options.base_port)?;
+    let mut observers = Vec::new();
+    if !options.skipped_parts.contains(&AuditPart::Observers) {
+        report_progress("Watching sources");
+        observers = observers::measure_observers(options.observer_pair_count, options.base_port)?;
+    }
 
     report_progress("Simulating 40 servers");
     let (pair_count, rng) = (options.pair_count, &mut StdRng::seed_from_u64(1));
@@ -106,18 +118,24 @@ async fn run_experiments(
     let leaky = Experiment { pair_count: control_pair_count, is_leaky: true, ..real.clone() };
 
     // A send waits several seconds for its slot and its hops.
-    let phones = real.create_phones((options.pair_count / 4).clamp(16, 400)).await?;
+    let phones = real.create_phones((options.pair_count / 4).clamp(16, 600)).await?;
     let (mut results, has_identical_sizes) =
         run_variant(&real, &phones, options.registration_pair_count, report_progress).await?;
     let (mut controls, _) =
         run_variant(&leaky, &phones, MIN_CONTROL_PAIR_COUNT, report_progress).await?;
-    report_progress("Recording syncs");
-    let sync_questions = ask_sync_questions(cluster, options.sync_pair_count)?;
-    report_progress("Recording fetches of crafted records");
-    let crafted = Experiment { pair_count: options.crafted_pair_count, ..real };
-    let [result, control] = crafted.observe_crafted_records(options.crafted_record_count).await?;
-    results.0.extend(result.0);
-    controls.0.extend(control.0);
+    let mut sync_questions = Vec::new();
+    if !options.skipped_parts.contains(&AuditPart::Syncs) {
+        report_progress("Recording syncs");
+        sync_questions = ask_sync_questions(cluster, options.sync_pair_count)?;
+    }
+    if !options.skipped_parts.contains(&AuditPart::Crafted) {
+        report_progress("Recording fetches of crafted records");
+        let crafted = Experiment { pair_count: options.crafted_pair_count, ..real };
+        let [result, control] =
+            crafted.observe_crafted_records(options.crafted_record_count).await?;
+        results.0.extend(result.0);
+        controls.0.extend(control.0);
+    }
     Ok((pair_results(results, controls).chain(sync_questions).collect(), has_identical_sizes))
 }
 

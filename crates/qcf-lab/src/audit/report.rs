@@ -97,7 +97,7 @@ impl fmt::Display for Audit {
         write_questions(formatter, &self.questions)?;
         writeln!(
             formatter,
-            "Identical sizes for registered and unregistered addresses: {}",
+            "Identical sizes for revoked, registered and unregistered addresses: {}",
             self.has_identical_sizes
         )?;
         let Seizure { scanned_bytes, pattern_count, findings, .. } = &self.seizure;

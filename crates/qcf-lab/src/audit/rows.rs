@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use super::classifier::Samples;
 use crate::send::FREE_WORK;
 
-/// The bytes of a plaintext that decode to U (docs/mixing-proofs.md).
+/// The bytes of a plaintext that decode to U (docs/reference/mixing-proofs.md).
 const POINT_RANGE: std::ops::Range<usize> = 6..54;
 
 /// The points of each row of cover, and then of each real row.

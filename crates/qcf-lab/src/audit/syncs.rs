@@ -23,7 +23,7 @@ const MAX_START_DELAY: Duration = Duration::from_secs(4);
 /// Random letters and digits of this length take four records.
 const MAX_NOTE_LENGTH: usize = 1100;
 /// Each waits for most of a sync.
-const MAX_WORKER_COUNT: usize = 500;
+const MAX_WORKER_COUNT: usize = 700;
 
 /// One source or reader.
 struct Trial {

@@ -14,7 +14,7 @@ use qcf_consensus::{
     votes::{VoteSummary, decode_vote},
 };
 use qcf_crypto::hash::hash_labeled;
-use qcf_protocol::{Block, Body, Digest, VoteSubject, mixing::Transaction};
+use qcf_protocol::{Block, Body, Digest, Submission, VoteSubject, mixing::Transaction};
 use qcf_server::replica::messages::{
     ProposalMessage, RecordKey, decode_message, encode_message, to_record_key,
 };
@@ -27,12 +27,18 @@ const MAX_TWIN_COUNT: usize = 64;
 pub struct Equivocate {
     /// The candidates for the block that is being built. A compact proposal names them only by
     /// key.
+    submissions: Mutex<HashMap<RecordKey, Submission>>,
     transactions: Mutex<HashMap<RecordKey, Arc<Transaction>>>,
     /// The digest of the twin of each recent proposal, by epoch and view.
     twins: Mutex<BTreeMap<(u64, u64), Digest>>,
 }
 
 impl Behavior for Equivocate {
+    fn admits_submission(&self, _server: &Server, submission: &Submission) -> bool {
+        self.submissions.lock().insert(to_record_key(&submission.compute_id()), submission.clone());
+        true
+    }
+
     fn admits_transaction(&self, _server: &Server, transaction: &Transaction) -> bool {
         self.transactions
             .lock()
@@ -66,6 +72,7 @@ impl Behavior for Equivocate {
 
 impl Equivocate {
     fn create_twin_proposal(&self, bytes: &[u8]) -> Option<Bytes> {
+        let submissions = std::mem::take(&mut *self.submissions.lock());
         let transactions = std::mem::take(&mut *self.transactions.lock());
         let mut message = decode_message(bytes)?;
         let twin = match &mut message {
@@ -75,7 +82,11 @@ impl Equivocate {
             }
             ProposalMessage::Compact(compact) => {
                 let body = Body {
-                    submissions: compact.submissions.clone(),
+                    submissions: compact
+                        .submissions
+                        .iter()
+                        .map(|(key, _)| submissions.get(key).cloned())
+                        .collect::<Option<_>>()?,
                     transactions: compact
                         .transactions
                         .iter()

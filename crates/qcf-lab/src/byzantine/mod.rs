@@ -1,5 +1,5 @@
 //! The lying parts that the lab plugs into the real server, one file for each mode.
-//! docs/testing.md says what each does and what catches it.
+//! docs/development/testing.md says what each does and what catches it.
 
 mod behavior;
 mod censor;

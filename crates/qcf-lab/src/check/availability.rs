@@ -13,7 +13,7 @@ use crate::{
     trace::FULL_SLOT_S,
 };
 
-/// docs/sending.md: the first request comes within 13% of a slot, and the next 6% later.
+/// docs/reference/sending.md: the first request comes within 13% of a slot, and the next 6% later.
 const COLLECTION_DELAY_SLOT_PERCENT: i64 = 19;
 /// In release 0.3, an exit takes no batch in the last third of its lifetime, and this long at most.
 const MAX_BATCH_MARGIN_US: i64 = 300_000_000;

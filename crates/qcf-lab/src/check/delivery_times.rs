@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{history::SendEntry, replay::convert_ms_to_us};
 
-/// docs/mixing.md, "Turns": the expected duration of a hop.
+/// docs/reference/mixing.md, "Turns": the expected duration of a hop.
 const STEP_ROUND_TRIPS: u64 = 10;
 const ROW_MS: u64 = 1;
 /// The timeout of a turn, in expected durations, while hops take as long as expected.

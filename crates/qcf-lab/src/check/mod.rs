@@ -1,4 +1,4 @@
-//! Checks a history against each promise. docs/testing.md lists the rules.
+//! Checks a history against each promise. docs/development/testing.md lists the rules.
 //!
 //! The checker trusts nothing that a client or a server concluded: it verifies every certificate,
 //! proof and key again, and compares them with the logs that the honest servers read from disk.

@@ -24,7 +24,7 @@ const MIN_ROUND_TRIP_MS: u64 = 100;
 const MIN_OPERATION_COUNT: usize = 10;
 /// The multiple of the limit for such a gap, and for one slot, whose exit is a single client.
 const SINGLE_CLIENT_LIMIT_FACTOR: i64 = 2;
-/// docs/client.md: the timeout of the search for an offer, in which it passes over a stopped mix.
+/// docs/users/client.md: the timeout of the search for an offer, in which it passes over a stopped mix.
 const OFFER_TIMEOUT_US: i64 = 12_000_000;
 /// In release 0.3, it also asks again for a twentieth of each of two slots, and this long at most.
 const MAX_OFFER_RETRY_US: i64 = 7_000_000;

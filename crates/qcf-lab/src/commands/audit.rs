@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use qcf::outcome::{CommandResult, Exit, Report};
 
-use crate::audit::{AuditOptions, draw_linkability, run_audit, run_sync_audit};
+use crate::audit::{AuditOptions, AuditPart, draw_linkability, run_audit, run_sync_audit};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,12 +22,15 @@ pub struct Arguments {
     /// The pairs of watched sends, for each observer of a source's link [default: 2 PAIRS]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(40..=100_000))]
     observer_pairs: Option<u32>,
-    /// The pairs of syncs for each question. A pair takes six syncs of about 4 s [default: PAIRS]
+    /// The pairs of syncs for each question. A pair takes six syncs of about 5 s [default: PAIRS]
     #[arg(long, value_name = "PAIRS", value_parser = clap::value_parser!(u32).range(50..=100_000))]
     sync_pairs: Option<u32>,
     /// Ask only the two questions on syncs
-    #[arg(long, conflicts_with = "plot")]
+    #[arg(long, conflicts_with_all = ["plot", "skip"])]
     only_syncs: bool,
+    /// Leave out these long experiments, so that other processes can run them at the same time
+    #[arg(long, value_name = "PARTS", value_delimiter = ',')]
+    skip: Vec<AuditPart>,
     /// The records that are crafted for one address
     #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(3..=10_000))]
     crafted_records: u32,
@@ -57,6 +60,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         // The goal is only 0.01 above the exact advantage, and 20,000 pairs give a margin of 0.01.
         observer_pair_count: arguments.observer_pairs.unwrap_or(2 * arguments.pairs) as usize,
         sync_pair_count,
+        skipped_parts: arguments.skip,
         base_port: arguments.base_port,
     })?;
     if let Some(path) = &arguments.plot {

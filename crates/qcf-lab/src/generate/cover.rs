@@ -4,7 +4,7 @@ use qcf_protocol::SlotSettings;
 
 use crate::trace::{Header, count_mailboxes};
 
-/// A batch closes once it has this many sends for each record of its cover (docs/mixing.md).
+/// A batch closes once it has this many sends for each record of its cover (docs/reference/mixing.md).
 const SENDS_PER_COVER_RECORD: f64 = 4.0;
 
 /// Returns the records an hour in each mailbox, at the send rate of the backlog of `header`.

@@ -50,7 +50,7 @@ const HOT_SPOT_RATE: f64 = 75.0;
 const FLOOD_RATE: f64 = 2.0;
 const HOT_ADDRESS: &str = "hot-spot@example.org";
 const MIN_SCALED_SLOT_S: u32 = 30;
-/// A sender takes the next slot in the last half of a slot, or its last 24 s (docs/sending.md).
+/// A sender takes the next slot in the last half of a slot, or its last 24 s (docs/reference/sending.md).
 const MAX_SLOT_LEAD_S: u64 = 24;
 /// Sends stop this much earlier, so that none takes the next slot.
 const SLOT_MARGIN_S: u64 = 2;

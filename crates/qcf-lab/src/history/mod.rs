@@ -1,4 +1,5 @@
-//! The history of a replay: JSON Lines, one [`Entry`] a line. docs/lab.md describes the format.
+//! The history of a replay: JSON Lines, one [`Entry`] a line.
+//! docs/development/lab-formats.md describes the format.
 //!
 //! The first line is [`Entry::Run`]. A checkpoint precedes every line that refers to it. Other
 //! lines are in no particular order.

@@ -12,7 +12,7 @@ const HANDSHAKE_BYTES: u64 = 2000;
 /// The entry of one server in a relay's greeting.
 const GATEWAY_KEY_BYTES: u64 = 105;
 
-/// docs/lab.md describes each field.
+/// docs/development/lab-formats.md describes each field.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct LinkRate {
     pub deferred_fetch_count: u64,

@@ -46,7 +46,7 @@ use crate::{
 /// Error texts name servers, so an outage can produce thousands of them.
 const MAX_ERROR_TEXT_COUNT: usize = 16;
 
-/// docs/lab.md describes each field.
+/// docs/development/lab-formats.md describes each field.
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub violations: usize,
@@ -244,9 +244,9 @@ impl Accumulator {
         self.outcomes.invalid_answers += call.invalid_answers.len();
         if let Some(error) = &call.error {
             let errors = &mut self.outcomes.errors;
-            let has_room = errors.len() < MAX_ERROR_TEXT_COUNT || errors.contains_key(error);
+            let has_capacity = errors.len() < MAX_ERROR_TEXT_COUNT || errors.contains_key(error);
             *errors
-                .entry(if has_room { error.clone() } else { "another error".into() })
+                .entry(if has_capacity { error.clone() } else { "another error".into() })
                 .or_default() += 1;
         }
         Span { start_us, end_us: call.end_us, is_success }

@@ -2,7 +2,7 @@
 //!
 //! Automatic responders and mailing lists sign text that a stranger chose, and not all of them say
 //! so in a header. So the subject must be the proof's, the body must begin with the proof text, and
-//! the recipients must be two intakes. `docs/mail.md` gives the argument.
+//! the recipients must be two intakes. `docs/reference/mail-proofs.md` gives the argument.
 
 use std::collections::BTreeSet;
 

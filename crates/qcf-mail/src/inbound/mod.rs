@@ -149,7 +149,7 @@ pub async fn serve<R: Receiver>(listener: TcpListener, options: ServerOptions, r
                 continue;
             }
         };
-        if sessions.make_room(peer.ip(), options.max_connections) {
+        if sessions.evict_if_full(peer.ip(), options.max_connections) {
             // A failure only delays replies.
             let _ = stream.set_nodelay(true);
             let session = run_session(stream, peer.ip(), options.clone(), receiver.clone());

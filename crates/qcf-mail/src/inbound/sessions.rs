@@ -30,7 +30,7 @@ struct Entry {
 impl Sessions {
     /// Returns whether a session from `peer_ip` may start. Beyond `max_count`, it replaces the oldest
     /// session of the network that has most, unless that is no more than its own and the session is new.
-    pub fn make_room(&mut self, peer_ip: IpAddr, max_count: usize) -> bool {
+    pub fn evict_if_full(&mut self, peer_ip: IpAddr, max_count: usize) -> bool {
         while let Some(result) = self.tasks.try_join_next_with_id() {
             self.entries.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
         }

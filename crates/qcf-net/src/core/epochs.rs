@@ -77,7 +77,7 @@ impl Operation {
         let (mut backoff, mut rng) = (create_retry_backoff(self), None);
         let retry = async {
             while let Err(error) = self.try_connect().await {
-                let is_permanent = matches!(error, ErrorKind::RelayVersion { .. });
+                let is_permanent = error.is_relay_mismatch();
                 self.record_link_failure(error);
                 let rng = rng.get_or_insert_with(|| self.core.create_schedule_rng());
                 let delay = sleep(backoff.draw_delay(rng));
@@ -129,7 +129,9 @@ impl Operation {
         self.get_context().take_dial_wait_time();
         let connect = || self.core.0.transport.connect(self.get_context());
         let mut result = connect().await.map_err(|error| error.kind);
-        if matches!(result, Err(ErrorKind::RelayUnavailable(_))) && self.ask_former_relays().await {
+        if matches!(result, Err(ErrorKind::RelayUnavailable(_) | ErrorKind::RelayOutdated { .. }))
+            && self.ask_former_relays().await
+        {
             self.get_context().reset_relays();
             result = connect().await.map_err(|error| error.kind);
         }

@@ -36,13 +36,14 @@ const PROBED_REJECTION_COUNT: usize = 13;
 /// This many rejections are replaced at once, since they may be lies. More are rare with a third
 /// lying.
 const IMMEDIATE_REJECTION_COUNT: usize = 4;
+/// The most servers of a later round. A wider first round seldom fails, so slow blocks cause most later ones.
+const MAX_LATER_WIDTH: usize = 2;
 
 /// How many servers get a request, and how soon.
 #[derive(Clone, Copy)]
 pub(super) struct HedgePolicy {
     pub first_width: usize,
-    /// Later rounds have [`Timing::hedge_width`](super::Timing::hedge_width), and so has this one
-    /// under congestion.
+    /// Later rounds have [`Conditions::get_later_hedge_width`], and so has this one under congestion.
     pub second_width: usize,
     pub delay: RoundTrips,
 }
@@ -103,8 +104,12 @@ impl Conditions {
     /// Returns the width of a round that follows a failure. With 13 of 40 servers faulty, three
     /// servers all are once in 35 draws, and two once in 10.
     pub fn get_wide_hedge_width(&self) -> usize {
-        let width = self.timing.hedge_width;
+        let width = self.get_later_hedge_width();
         if self.is_congested { width } else { width + width / 2 }
+    }
+
+    fn get_later_hedge_width(&self) -> usize {
+        self.timing.hedge_width.min(MAX_LATER_WIDTH)
     }
 }
 
@@ -178,7 +183,7 @@ impl Hedge {
         } else if self.round_count == 1 && !conditions.is_congested {
             self.start_round(self.policy.second_width, conditions);
         } else {
-            self.start_round(conditions.timing.hedge_width, conditions);
+            self.start_round(conditions.get_later_hedge_width(), conditions);
         }
     }
 

@@ -148,11 +148,11 @@ impl Operation {
 
     /// Returns a handle on this operation that asks `hedge_width` servers at once.
     pub fn with_hedge_width(&self, hedge_width: usize) -> Self {
-        Self {
-            core: self.core.clone(),
-            timing: Timing { hedge_width, ..self.timing },
-            state: self.state.clone(),
-        }
+        self.with_timing(Timing { hedge_width, ..self.timing })
+    }
+
+    pub(super) fn with_timing(&self, timing: Timing) -> Self {
+        Self { core: self.core.clone(), timing, state: self.state.clone() }
     }
 
     /// Returns the network with every configuration that has been verified so far.

@@ -1,18 +1,21 @@
 //! The one upload of a sync, which looks the same with envelopes and without.
 
+use std::time::Duration;
+
 use qcf_protocol::{
     Rejection, Request,
+    constants::MAX_UPLOAD_HOLD_MS,
     mixing::{MixingRequest, MixingResponse, SentSubmission},
 };
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    Fault, Operation, RoundTrips, TimeoutError, envelope_upload::to_mixing_response,
+    Fault, Operation, RoundTrips, TimeoutError, Timing, envelope_upload::to_mixing_response,
     submit::Attempts,
 };
 
-/// The hedging delay. A server answers after two blocks, and nobody waits for a sync's upload.
-const UPLOAD_DELAY: RoundTrips = RoundTrips(20);
+/// Leaves one server the time for a block and its hold.
+const MIN_TIMEOUT: Duration = Duration::from_millis(2 * MAX_UPLOAD_HOLD_MS);
 /// The time from a response to the return, which hides how many proofs have been verified.
 const VERIFICATION_TIME: RoundTrips = RoundTrips(2);
 
@@ -25,14 +28,30 @@ pub struct PaddedUploadError {
 }
 
 impl Operation {
+    /// The hedging delay. A server answers after one block and its hold, and nobody waits for a sync's upload.
+    pub const PADDED_UPLOAD_DELAY: RoundTrips = RoundTrips(32);
+
+    /// Makes the first check of the dial policy now. That reads the profile, which would delay the dial by a
+    /// time that depends on the profile's contents if a commit were running.
+    pub async fn prepare_dial(&self) {
+        self.get_context().wait_for_dial_verdict().await;
+    }
+
+    /// Connects, and names no server.
+    pub async fn connect_for_terms(&self) -> Result<(), TimeoutError> {
+        self.connect("a fresh checkpoint", self.start_stopwatch()).await
+    }
+
     /// Uploads `sent`, and returns it with its acceptance. Without `sent` it uploads padding, with the same
-    /// sizes, times and choice of servers. Tries for one timeout.
+    /// sizes, times and choice of servers. Tries until one timeout after `step_start`, so that the pause before an
+    /// upload does not lengthen a sync in an outage.
     ///
     /// `is_late` says whether the slot may have ended. Honest servers then refuse `sent` and not padding, so a
     /// refusal ends the upload too, and the result is `None`.
     pub async fn upload_padded(
         &self,
         sent: Option<&SentSubmission>,
+        step_start: Instant,
         is_late: &(impl Fn() -> bool + Sync),
     ) -> Result<Option<SentSubmission>, PaddedUploadError> {
         let submission = sent.map(|sent| sent.get_submission().clone());
@@ -55,10 +74,16 @@ impl Operation {
             };
             Ok((arrival_time, accepted))
         };
-        let result = self.run_hedged("the answer to an upload", UPLOAD_DELAY, attempt).await;
+        let timing = *self.get_timing();
+        let timeout = timing.timeout.saturating_sub(step_start.elapsed());
+        let timeout = timeout.max(MIN_TIMEOUT.min(timing.timeout));
+        let operation = self.with_timing(Timing { timeout, ..timing });
+        let result = operation
+            .run_hedged("the answer to an upload", Self::PADDED_UPLOAD_DELAY, attempt)
+            .await;
         let (_, (arrival_time, accepted)) =
             result.map_err(|cause| PaddedUploadError { was_sent: attempts.was_sent(), cause })?;
-        sleep_until(arrival_time + self.get_timing().round_trip * VERIFICATION_TIME.0).await;
+        sleep_until(arrival_time + timing.round_trip * VERIFICATION_TIME.0).await;
         Ok(accepted)
     }
 }

@@ -27,7 +27,7 @@ pub struct Timing {
     pub round_trip: Duration,
     /// How long one step may go without a verified response. A send has two steps.
     pub timeout: Duration,
-    /// The number of servers that get a small request at once, and again after each hedging delay.
+    /// The number of servers that get a small request at once. Later hedge rounds have three at most.
     pub hedge_width: usize,
 }
 

@@ -110,7 +110,7 @@ fn run_round(
     let (next_counter, solutions) =
         (AtomicU32::new(state.next_counter), Mutex::new(state.solutions));
     let test_counters = || {
-        let mut puzzle = Puzzle::new(challenge, difficulty);
+        let puzzle = Puzzle::new(challenge, difficulty);
         let increment = |counter: u32| (counter < end_counter).then(|| counter + 1);
         while let Ok(counter) = next_counter.fetch_update(Relaxed, Relaxed, increment) {
             let counter = match order {

@@ -82,6 +82,13 @@ impl OperationContext {
         Self { dial_guard: policy.map(DialGuard::new), ..self }
     }
 
+    /// Later dials take the latest verdict without waiting, and report a refusal.
+    pub(crate) async fn wait_for_dial_verdict(&self) {
+        if let Some(guard) = &self.dial_guard {
+            let _ = guard.check_dial().await;
+        }
+    }
+
     pub fn get_id(&self) -> OperationId {
         self.id
     }

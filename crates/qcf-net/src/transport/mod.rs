@@ -128,6 +128,10 @@ pub enum ErrorKind {
     /// No relay connected, and most of them have another wire protocol version. A retry is no remedy.
     #[error("cannot use the relay {address}: {mismatch}")]
     RelayVersion { address: String, mismatch: VersionMismatch },
+    /// No relay connected, and most of them answered as those of wire protocol 4 and earlier do. That
+    /// answer is not authenticated, so a firewall can cause it too.
+    #[error("cannot use the relay {address}: {}", qcf_channel::ChannelError::OutdatedRelay)]
+    RelayOutdated { address: String },
     /// The caller should back off: another server is no remedy, and no server can cause this.
     #[error("the relays are overloaded")]
     RelayOverloaded,
@@ -164,10 +168,15 @@ impl ErrorKind {
             self,
             Self::RelayUnavailable(_)
                 | Self::RelayVersion { .. }
+                | Self::RelayOutdated { .. }
                 | Self::RelayOverloaded
                 | Self::ProxyUnavailable(_)
                 | Self::DialRefused(_)
         )
+    }
+
+    pub(crate) fn is_relay_mismatch(&self) -> bool {
+        matches!(self, Self::RelayVersion { .. } | Self::RelayOutdated { .. })
     }
 
     /// Returns the error of a call that sent no request.

@@ -49,7 +49,7 @@ pub enum Pooling {
     /// Each [`OperationContext`] owns its connection, so that a connection links no two operations.
     PerOperation,
     /// All operations share a fixed set of connections. This saves the two round trips and the key
-    /// list of each handshake (`journal/transport.md`), but lets the relay link every call. It is
+    /// list of each handshake (`journal/decisions/transport.md`), but lets the relay link every call. It is
     /// for load generators and cover traffic, which have no user to protect. Their link is not
     /// measured.
     Shared { connections_per_relay: usize },
@@ -400,6 +400,9 @@ impl Relay {
         result.map_err(|error| match error.into() {
             ChannelError::Version(mismatch) => {
                 ErrorKind::RelayVersion { address: self.entry.address.clone(), mismatch }
+            }
+            ChannelError::OutdatedRelay => {
+                ErrorKind::RelayOutdated { address: self.entry.address.clone() }
             }
             error => self.describe_failure(error),
         })

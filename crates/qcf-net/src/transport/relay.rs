@@ -342,6 +342,7 @@ impl<'a> Call<'a> {
         let get_rank = |error: &ErrorKind| match error {
             ErrorKind::RelayUnavailable(_)
             | ErrorKind::RelayVersion { .. }
+            | ErrorKind::RelayOutdated { .. }
             | ErrorKind::ProxyUnavailable(_)
             | ErrorKind::DialRefused(_) => 0,
             _ => 1,
@@ -372,6 +373,7 @@ impl<'a> Call<'a> {
             }
             ErrorKind::RelayUnavailable(_)
             | ErrorKind::RelayVersion { .. }
+            | ErrorKind::RelayOutdated { .. }
             | ErrorKind::ProxyUnavailable(_)
             | ErrorKind::DialRefused(_) => self.connector.record_failure(relay_index),
             ErrorKind::QuorumUnreachable => {

@@ -1,4 +1,4 @@
-//! What the servers post to the ledger to reshare the master key. `docs/reshare.md` is the
+//! What the servers post to the ledger to reshare the master key. `docs/operators/reshare.md` is the
 //! specification, and `qcf_crypto::reshare` has the arithmetic.
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,5 +1,5 @@
 //! Mixing by the servers: the ledger accepts envelopes, f + 1 servers shuffle each batch with proofs,
-//! and f + 1 decrypt it. `docs/mixing.md` is the specification, and `qcf-mixnet` has the proofs.
+//! and f + 1 decrypt it. `docs/reference/mixing.md` is the specification, and `qcf-mixnet` has the proofs.
 
 mod acceptance;
 mod envelope;
@@ -20,7 +20,7 @@ pub use envelope::{
     ENVELOPE_RECORD_COUNT, Envelope, EnvelopeContent, EnvelopeSubmission, SlotKey, StoredEnvelope,
     WorkBeacon,
 };
-pub use manifest::{MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart};
+pub use manifest::{Fingerprint, MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart};
 pub use manifest_progress::{ManifestProgress, ManifestQuery};
 pub use manifest_reader::{Manifest, ManifestReader, ManifestState};
 pub use message::{

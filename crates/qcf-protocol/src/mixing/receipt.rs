@@ -1,7 +1,7 @@
 //! The proof that a mixed record is saved, which its sender builds without naming her mailbox.
 //!
-//! A manifest has 4 bytes of each record's id, and anyone finds another record with the same 4 bytes in
-//! 2^32 hashes. So only the opened envelope proves to a third party which record an entry stands for.
+//! A manifest has 8 bytes of each record's id, and anyone finds another record with those of some entry in
+//! 2^64 hashes or fewer. So only the opened envelope proves to a third party which record an entry stands for.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_mixnet::{EncryptionKey, RowOpening};

@@ -1,5 +1,5 @@
 //! The four encodings of one record's text: UTF-8 or a window of its alphabet, each with or without
-//! Brotli (RFC 7932). See journal/note-compression.md.
+//! Brotli (RFC 7932). See journal/decisions/note-compression.md.
 
 use brotli::enc::BrotliEncoderParams;
 use zeroize::Zeroizing;

@@ -1,7 +1,7 @@
 //! Chunked Oblivious HTTP (RFC 9458 and draft-ietf-ohai-chunked-ohttp): sealing a request to one
 //! server, and the keys and routes for it.
 //!
-//! The only suite is X25519, HKDF-SHA-256 and AES-128-GCM. `docs/transport.md` gives the bytes.
+//! The only suite is X25519, HKDF-SHA-256 and AES-128-GCM. `docs/reference/transport.md` gives the bytes.
 
 mod binary_http;
 mod chunks;

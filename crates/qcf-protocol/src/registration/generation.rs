@@ -16,7 +16,7 @@ use crate::{
     constants::{MAX_SLOT_S, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
 };
 
-/// A registration yields the keys of this many generations at most, the latest ones.
+/// One request for shares names this many generations at most. An address with more takes several.
 pub const MAX_HISTORY_LENGTH: usize = 16;
 /// From the time of a revoking claim to the last expiry of a record under the generation before it:
 /// until a block takes the claim, the slots that are open then, and their lifetime.

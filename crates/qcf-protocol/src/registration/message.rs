@@ -48,8 +48,8 @@ pub struct ShareRequest {
     pub sealing_key: SealingKey,
     /// The device key's signature on `sealing_key`.
     pub signature: ed25519::Signature,
-    /// The generations of the address, oldest first. A server with another list refuses, so that an
-    /// expiry never makes honest shares look forged.
+    /// The generations of the address whose keys are asked for, oldest first. They fix the identities of
+    /// the answer, so that an expiry never makes honest shares look forged.
     #[borsh(deserialize_with = "read_list::<_, _, MAX_HISTORY_LENGTH>")]
     pub history: Vec<Generation>,
 }

@@ -1,7 +1,7 @@
 //! Registration: claims, ownership tokens and certificates, notices, named requests and
 //! revocations.
 //!
-//! `docs/registration.md` describes the exchange and the byte formats.
+//! `docs/reference/registration.md` describes the exchange and the byte formats.
 
 mod certificate;
 mod claim;

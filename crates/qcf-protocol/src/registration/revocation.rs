@@ -72,7 +72,7 @@ pub enum RevocationError {
 impl AddressDigests {
     pub fn new(network: &Network, address: &Address) -> Self {
         Self {
-            address: hash_address(network, address),
+            address: hash_address(network.get_id(), address),
             domain: hash_domain(network, address.get_domain()),
         }
     }
@@ -96,7 +96,7 @@ impl AddressDigests {
     fn has_listing(&self, network: &Network, listing: Listing) -> bool {
         match listing {
             Listing::Domain(domain) => hash_domain(network, domain) == self.domain,
-            Listing::Desk(address) => hash_address(network, address) == self.address,
+            Listing::Desk(address) => hash_address(network.get_id(), address) == self.address,
         }
     }
 }
@@ -186,8 +186,8 @@ impl RevocationList {
     }
 }
 
-pub(super) fn hash_address(network: &Network, address: &Address) -> Digest {
-    hash_labeled("qcf-v3-revoked-address", &(network.get_id(), address))
+pub(super) fn hash_address(network_id: &Digest, address: &Address) -> Digest {
+    hash_labeled("qcf-v3-revoked-address", &(network_id, address))
 }
 
 fn list_listings(network: &Network) -> impl Iterator<Item = Listing<'_>> {

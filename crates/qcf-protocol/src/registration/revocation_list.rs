@@ -9,10 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, hash::hash_labeled};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Claim, Generation, MAX_HISTORY_LENGTH, MAX_REVOCATION_COUNT, list_generation_keys,
-    revocation::hash_address,
-};
+use super::{Claim, Generation, MAX_REVOCATION_COUNT, revocation::hash_address};
 use crate::{
     Address, Header, Network, Schedule, VerifyError,
     codec::{read_list, read_value},
@@ -94,28 +91,21 @@ impl RevocationList {
 
     /// Returns the generation that senders use. It reads every entry, whatever the address.
     pub fn get_generation(&self, network: &Network, address: &Address) -> Option<Generation> {
-        self.list_generations(&hash_address(network, address)).fold(None, |_, it| Some(it))
+        self.get_generation_by_network_id(network.get_id(), address)
+    }
+
+    /// Like [`Self::get_generation`], for a caller that has only the network's id.
+    pub fn get_generation_by_network_id(
+        &self,
+        network_id: &Digest,
+        address: &Address,
+    ) -> Option<Generation> {
+        self.list_generations(&hash_address(network_id, address)).fold(None, |_, it| Some(it))
     }
 
     /// Returns the generations whose keys a registration of `address` yields, oldest first.
     pub fn list_history(&self, network: &Network, address: &Address) -> Vec<Generation> {
-        let mut history = Vec::from_iter(self.list_generations(&hash_address(network, address)));
-        history.split_off(history.len().saturating_sub(MAX_HISTORY_LENGTH))
-    }
-
-    /// Returns the keys of `periods` that can open a record to `address`, and whose generations precede
-    /// [`Self::list_history`].
-    pub fn list_omitted_keys(
-        &self,
-        network: &Network,
-        address: &Address,
-        periods: &[u32],
-    ) -> Vec<(u32, Generation)> {
-        let generations = Vec::from_iter(self.list_generations(&hash_address(network, address)));
-        let history = self.list_history(network, address);
-        let mut keys = list_generation_keys(network.get_schedule(), periods, &generations);
-        keys.retain(|(_, generation)| !history.contains(generation));
-        keys
+        self.list_generations(&hash_address(network.get_id(), address)).collect()
     }
 
     /// Returns whether servers take the steps of `claim`: it names the current generation of its address,

@@ -122,7 +122,7 @@ async fn expect_fetch_error_within(limit: Duration, cluster: &Cluster, transport
     result.expect("the dials of the paused relays extend the timeout").unwrap_err();
 }
 
-/// journal/bug-dial-1.md. One fetch in five dials the running relay last, after 4.4 s.
+/// journal/bugs/open/transport/dial-1.md. One fetch in five dials the running relay last, after 4.4 s.
 #[tokio::test]
 async fn four_paused_relays_do_not_extend_the_timeout_of_a_fetch() {
     let mut cluster = Cluster::prepare(5);
@@ -135,13 +135,13 @@ async fn four_paused_relays_do_not_extend_the_timeout_of_a_fetch() {
     join_all((0..3 * OPERATION_COUNT).map(run_fetch)).await;
 }
 
-/// journal/bug-dial-1.md. The second dial starts after 2 s.
+/// journal/bugs/open/transport/dial-1.md. The second dial starts after 2 s.
 #[tokio::test]
 async fn paused_relay_behind_a_proxy_does_not_extend_the_timeout_of_a_fetch() {
     fetch_behind_paused_relays(1, Duration::from_millis(13_900)).await;
 }
 
-/// An expected failure: see journal/bug-dial-1.md. The fetch ends after 13.7 s.
+/// An expected failure: see journal/bugs/open/transport/dial-1.md. The fetch ends after 13.7 s.
 #[tokio::test]
 #[should_panic(expected = "the dials of the paused relays extend the timeout")]
 async fn three_paused_relays_behind_a_proxy_do_not_extend_the_timeout_of_a_fetch() {

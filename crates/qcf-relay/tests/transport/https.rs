@@ -67,7 +67,7 @@ async fn url_needs_a_current_certificate_for_its_name_from_a_trusted_authority_a
     }
 }
 
-/// See `journal/bug-https-2.md`.
+/// See `journal/bugs/fixed/transport/https-2.md`.
 #[tokio::test]
 async fn malformed_url_is_named_as_the_cause() {
     let mut cluster = Cluster::prepare(1);

@@ -167,7 +167,7 @@ async fn slow_dial_succeeds_although_the_proxy_greets_no_second_dial() {
     assert!(result.is_ok(), "{:?}", result.err());
 }
 
-/// journal/bug-upload-4.md
+/// journal/bugs/fixed/transport/upload-4.md
 #[tokio::test]
 async fn proxy_that_hangs_after_its_first_request_is_blamed() {
     let (cluster, mut proxy) = (Cluster::prepare(3), Node::reserve_port());
@@ -183,7 +183,7 @@ async fn proxy_that_hangs_after_its_first_request_is_blamed() {
     assert!(matches!(error.kind, ErrorKind::ProxyUnavailable(_)), "{error}");
 }
 
-/// journal/bug-upload-4.md
+/// journal/bugs/fixed/transport/upload-4.md
 #[tokio::test]
 async fn dial_that_the_proxy_closes_beside_a_stalled_one_is_repeated() {
     let cluster = Cluster::start(1);
@@ -202,7 +202,7 @@ async fn dial_that_the_proxy_closes_beside_a_stalled_one_is_repeated() {
     result.expect("the stalled circuit is not replaced");
 }
 
-/// journal/bug-retool-1.md
+/// journal/bugs/fixed/transport/retool-1.md
 #[tokio::test]
 async fn ungreeted_dial_that_outlasts_a_stalled_one_is_repeated() {
     let cluster = Cluster::start(1);

@@ -202,7 +202,7 @@ async fn email_is_uploaded_on_two_circuits_at_most() {
     assert_eq!(list_uploads_after_stalls(false).await, (false, true));
 }
 
-/// The repeats of younger calls would otherwise upload on a third circuit: journal/bug-upload-3.md.
+/// The repeats of younger calls would otherwise upload on a third circuit: journal/bugs/fixed/transport/upload-3.md.
 #[tokio::test]
 async fn last_attempt_of_an_upload_is_cancelled_if_it_stalls_beside_another() {
     assert_eq!(

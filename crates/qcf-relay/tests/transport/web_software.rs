@@ -19,7 +19,7 @@ use crate::{
     node::Node,
 };
 
-const MANUAL: &str = include_str!("../../../../docs/transport.md");
+const MANUAL: &str = include_str!("../../../../docs/operators/relays.md");
 /// A site's settings that would break a relay which relied on statuses, buffering or cookies.
 const SITE_SETTINGS: &str =
     "proxy_intercept_errors on; error_page 400 404 409 413 429 502 503 =200 /;

@@ -21,7 +21,7 @@ use super::Failure;
 pub(super) struct EmailVerifier {
     create_verifier: Box<dyn Fn() -> Option<Verifier> + Send + Sync>,
     identity_key: ed25519::SigningKey,
-    /// One for each [`Lane`], created on first use: a network that lists no DKIM domain needs no resolver.
+    /// One for each [`ProofClass`], created on first use: a network that lists no DKIM domain needs no resolver.
     verifiers: [Mutex<Option<Arc<Verifier>>>; 2],
     /// Verifications wait for DNS, so they have their own limit and cannot hold up other steps.
     slots: Semaphore,
@@ -30,7 +30,7 @@ pub(super) struct EmailVerifier {
 /// The thread of a verification. A resolver's tasks run on the thread of its first lookup, so a shared
 /// one would make a client's request wait behind the intake's mail.
 #[derive(Clone, Copy)]
-enum Lane {
+enum ProofClass {
     Gateway,
     Intake,
 }
@@ -65,10 +65,11 @@ impl EmailVerifier {
         // An honest intake passes on only the signature that it has verified. The lookups of several
         // would outlast the client's call, and the client would count this server as silent.
         let result =
-            timeout(LOOKUP_TIMEOUT, self.verify_message(Lane::Gateway, message, network)).await;
+            timeout(LOOKUP_TIMEOUT, self.verify_message(ProofClass::Gateway, message, network))
+                .await;
         let result = result
             .map_err(|_| ProofError::DnsFailure)
-            .inspect_err(|error| self.handle_failure(Lane::Gateway, *error));
+            .inspect_err(|error| self.handle_failure(ProofClass::Gateway, *error));
         let proof = result.flatten().map_err(Refusal::Email)?;
         if proof.digest != claim.compute_digest(network).0 {
             return Err(Refusal::Email(ProofError::OtherRegistration).into());
@@ -85,12 +86,12 @@ impl EmailVerifier {
         mail: &Mail,
         network: &Network,
     ) -> Result<VerifiedProof, ProofError> {
-        let mut proof = self.verify_message(Lane::Intake, &mail.message, network).await?;
+        let mut proof = self.verify_message(ProofClass::Intake, &mail.message, network).await?;
         if proof.needs_attestation {
             proof.check_attestability(network)?;
-            let (verifier, sender) = (self.get_verifier(Lane::Intake)?, mail.sender.as_ref());
+            let (verifier, sender) = (self.get_verifier(ProofClass::Intake)?, mail.sender.as_ref());
             let result = verifier.check_delivery(&proof.address, sender, mail.peer_ip).await;
-            result.inspect_err(|error| self.handle_failure(Lane::Intake, *error))?;
+            result.inspect_err(|error| self.handle_failure(ProofClass::Intake, *error))?;
             let attestation = Attestation::sign(&self.identity_key, &proof.address, &proof.digest);
             proof.message = prepend_attestations(&[attestation], &proof.message);
         }
@@ -100,29 +101,29 @@ impl EmailVerifier {
     /// Verifies `message` under the latest parameters of `network`.
     async fn verify_message(
         &self,
-        lane: Lane,
+        class: ProofClass,
         message: &[u8],
         network: &Network,
     ) -> Result<VerifiedProof, ProofError> {
         let parameters = &network.get_config().parameters;
         let domains: Vec<_> = parameters.dkim_domains.iter().collect();
         let intakes: Vec<_> = parameters.intake_addresses.iter().map(Address::as_str).collect();
-        let result = self.get_verifier(lane)?.verify(message, &domains, &intakes).await;
-        result.inspect_err(|error| self.handle_failure(lane, *error))
+        let result = self.get_verifier(class)?.verify(message, &domains, &intakes).await;
+        result.inspect_err(|error| self.handle_failure(class, *error))
     }
 
-    fn get_verifier(&self, lane: Lane) -> Result<Arc<Verifier>, ProofError> {
-        let mut verifier = self.verifiers[lane as usize].lock();
+    fn get_verifier(&self, class: ProofClass) -> Result<Arc<Verifier>, ProofError> {
+        let mut verifier = self.verifiers[class as usize].lock();
         if verifier.is_none() {
             *verifier = (self.create_verifier)().map(Arc::new);
         }
         verifier.clone().ok_or(ProofError::DnsFailure)
     }
 
-    /// After a failed lookup, the next proof of `lane` gets a new resolver, which reads `resolv.conf` again.
-    fn handle_failure(&self, lane: Lane, error: ProofError) {
+    /// After a failed lookup, the next proof of `class` gets a new resolver, which reads `resolv.conf` again.
+    fn handle_failure(&self, class: ProofClass, error: ProofError) {
         if error == ProofError::DnsFailure {
-            *self.verifiers[lane as usize].lock() = None;
+            *self.verifiers[class as usize].lock() = None;
         }
     }
 }
@@ -211,11 +212,11 @@ mod tests {
         verifier.create_verifier = Box::new(move || {
             Verifier::new(&settings).ok().filter(|_| attempt_count.fetch_add(1, Relaxed) > 0)
         });
-        assert_eq!(verifier.get_verifier(Lane::Gateway).err(), Some(ProofError::DnsFailure));
-        let first = verifier.get_verifier(Lane::Gateway).unwrap();
-        verifier.handle_failure(Lane::Gateway, ProofError::InvalidSignature);
-        assert!(Arc::ptr_eq(&first, &verifier.get_verifier(Lane::Gateway).unwrap()));
-        verifier.handle_failure(Lane::Gateway, ProofError::DnsFailure);
-        assert!(!Arc::ptr_eq(&first, &verifier.get_verifier(Lane::Gateway).unwrap()));
+        assert_eq!(verifier.get_verifier(ProofClass::Gateway).err(), Some(ProofError::DnsFailure));
+        let first = verifier.get_verifier(ProofClass::Gateway).unwrap();
+        verifier.handle_failure(ProofClass::Gateway, ProofError::InvalidSignature);
+        assert!(Arc::ptr_eq(&first, &verifier.get_verifier(ProofClass::Gateway).unwrap()));
+        verifier.handle_failure(ProofClass::Gateway, ProofError::DnsFailure);
+        assert!(!Arc::ptr_eq(&first, &verifier.get_verifier(ProofClass::Gateway).unwrap()));
     }
 }

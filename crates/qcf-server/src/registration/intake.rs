@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use qcf_channel::gateway::SlowLane;
+use qcf_channel::gateway::WorkerPool;
 use qcf_io::panics::catch_future_panic;
 use qcf_mail::{
     attestation::{prepend_attestations, split_attestations},
@@ -48,7 +48,7 @@ struct IntakeReceiver<F> {
     registrar: Registrar,
     get_network: F,
     /// A mail can take 0.1 s of CPU time or more, for which the clients' requests must not wait.
-    slow_lane: SlowLane,
+    worker_pool: WorkerPool,
 }
 
 impl Registrar {
@@ -79,8 +79,9 @@ impl Registrar {
             ..ServerOptions::default()
         };
         // Each session has one mail at most, so none is refused.
-        let slow_lane = SlowLane::start(options.max_connections)?;
-        let receiver = Arc::new(IntakeReceiver { registrar: self.clone(), get_network, slow_lane });
+        let worker_pool = WorkerPool::start(options.max_connections)?;
+        let receiver =
+            Arc::new(IntakeReceiver { registrar: self.clone(), get_network, worker_pool });
         let state = self.0.clone();
         let expire_entries = async move {
             while let Some(store) = &state.proof_store {
@@ -169,7 +170,8 @@ impl<F: Fn() -> Option<Arc<Network>> + Send + Sync + 'static> Receiver for Intak
 
     async fn receive(&self, mail: Mail) -> Result<(), inbound::Refusal> {
         let (registrar, network) = (self.registrar.clone(), self.get_network()?);
-        let result = self.slow_lane.run(async move { registrar.store_mail(&mail, &network).await });
+        let result =
+            self.worker_pool.run(async move { registrar.store_mail(&mail, &network).await });
         result
             .await
             .unwrap_or_else(|| Err(inbound::Refusal::temporary("The mail was not verified")))

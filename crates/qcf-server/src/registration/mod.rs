@@ -1,6 +1,6 @@
 //! The server's side of registration: challenge mails, ownership tokens and key shares.
 //!
-//! Nothing here writes to disk or logs a request. `docs/registration.md` describes the exchange.
+//! Nothing here writes to disk or logs a request. `docs/reference/registration.md` describes the exchange.
 
 mod challenge;
 mod config;
@@ -29,7 +29,12 @@ use qcf_protocol::{
 
 pub use self::config::{IntakeConfig, MailConfig};
 pub(crate) use self::shares::issue_probe_share;
-use self::{challenge::Challenger, email::EmailVerifier, intake::ProofStore, step_pool::StepPool};
+use self::{
+    challenge::Challenger,
+    email::EmailVerifier,
+    intake::ProofStore,
+    step_pool::{Stage, StepPool},
+};
 
 /// The concurrent operations that hold sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,8 +151,8 @@ impl Registrar {
         let state = self.0.clone();
         match step {
             Step::Challenge(work) => {
-                self.run_on_step_pool(move || state.challenger.send_code(&claim, &work, &context))
-                    .await
+                let send_code = move || state.challenger.send_code(&claim, &work, &context);
+                self.run_on_step_pool(Stage::First, send_code).await
             }
             Step::RedeemCode(candidates) => {
                 state.challenger.check_code(&claim, &candidates, &context)?;
@@ -164,7 +169,7 @@ impl Registrar {
             Step::CollectShares(request) => {
                 let release =
                     move || shares::release_shares(&claim, &request, &context, &state.checkpoints);
-                let response = self.run_on_step_pool(release).await?;
+                let response = self.run_on_step_pool(Stage::Later, release).await?;
                 self.0.registration_count.fetch_add(1, Ordering::Relaxed);
                 Ok(response)
             }
@@ -177,15 +182,16 @@ impl Registrar {
     }
 
     async fn issue_token(&self, claim: Claim, context: Context) -> StepResult {
-        self.run_on_step_pool(move || Ok(RegistrationResponse::Token(context.sign_token(&claim))))
-            .await
+        let sign_token = move || Ok(RegistrationResponse::Token(context.sign_token(&claim)));
+        self.run_on_step_pool(Stage::Later, sign_token).await
     }
 
     async fn run_on_step_pool(
         &self,
+        stage: Stage,
         step: impl FnOnce() -> StepResult + Send + 'static,
     ) -> StepResult {
-        self.0.step_pool.run(step).await?
+        self.0.step_pool.run(stage, step).await?
     }
 }
 

@@ -22,7 +22,9 @@ pub(super) fn release_shares(
     let network = &context.network;
     let history = context.revocations.list_history(network, &claim.address);
     // A revoking claim earns nothing until a block has taken it.
-    if history != request.history || history.last().copied() != claim.get_key_generation() {
+    if history.last().copied() != claim.get_key_generation()
+        || !request.history.iter().all(|generation| history.contains(generation))
+    {
         return Err(Refusal::OtherGeneration.into());
     }
     // A BLS signature is unique, and signing again takes a fifth of the time of verifying.
@@ -36,8 +38,8 @@ pub(super) fn release_shares(
 
     let master_share = load_master_share(&context.keys)?;
     let tables = request.notice.list_key_tables(claim, network);
-    let mut shares =
-        master_share.issue_key_shares(&claim.encode_table_identities(network, &tables, &history));
+    let identities = claim.encode_table_identities(network, &tables, &request.history);
+    let mut shares = master_share.issue_key_shares(&identities);
     shares.extend(context.keys.signing_key.sign(&claim.encode_sender_message(network)).0);
     let info = ShareRequest::encode_sealing_info(network, claim, context.index);
     let sealed = request.sealing_key.seal(&info, &shares, &mut rand::rng());

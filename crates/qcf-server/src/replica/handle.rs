@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
     State, Status,
-    consensus::candidate::Candidate,
+    consensus::{candidate::Candidate, proof_cache::ProofCache},
     evidence::EvidenceStore,
     freshness::attester::AttestationReply,
     growth::GrowthMonitor,
@@ -48,6 +48,7 @@ pub struct ReplicaHandle {
     pub(super) status_timer: Arc<StatusTimer>,
     pub(super) store: Arc<Store>,
     pub(super) blobs: Arc<BlobStore>,
+    pub(super) proof_cache: Arc<ProofCache>,
     pub(super) evidence: Arc<EvidenceStore>,
     pub(super) growth: Arc<parking_lot::Mutex<GrowthMonitor>>,
     /// Ends the process after a read has failed other than by damage. It is full only if it holds

@@ -7,7 +7,8 @@ use qcf_protocol::ServerIndex;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Mode, Replica, StorageStatus, TICK_INTERVAL,
+    Mode, Replica, StorageStatus,
+    event_loop::TICK_INTERVAL,
     recovery::clock_monitor::ClockReport,
     storage::disk::STALL_TIMEOUT_MS,
     time::{Time, to_unix_ms},
@@ -55,7 +56,7 @@ pub struct Status {
     pub transfer_copied_records: u64,
     pub transfer_target_records: u64,
     pub pending_records: u64,
-    /// The size of the admitted peer messages that wait in their lanes.
+    /// The size of the admitted peer messages that wait in their work classes.
     pub queued_peer_bytes: u64,
     /// The multiple of `round_trip_ms` that the consensus timeouts derive from.
     pub timeout_factor: u32,

@@ -120,7 +120,7 @@ impl Fixture {
 
     pub fn verify_payload(&self, payload: impl Into<Payload>) -> Candidate {
         let mut candidate = Candidate::new(payload);
-        assert!(candidate.verify_proof(&self.epoch.network));
+        assert!(candidate.verify_proof(&self.epoch.network, &Default::default()));
         candidate
     }
 

@@ -3,12 +3,13 @@
 mod read;
 mod shedding;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use qcf_protocol::{
     EpochRange, ReadChunk, ReadRequest, Rejection, Request, Response,
+    constants::MAX_UPLOAD_HOLD_MS,
     mixing::{MixingRequest, MixingResponse},
 };
 
@@ -123,9 +124,12 @@ impl Service {
             MixingRequest::Submit(submission) => MixingResponse::Accepted(
                 self.wait_for_commit(self.replica.submit_envelopes(submission)).await?,
             ),
-            MixingRequest::Upload(submission) => MixingResponse::Uploaded(
-                self.wait_for_commit(self.replica.answer_upload(submission)).await?,
-            ),
+            MixingRequest::Upload(submission) => {
+                let timeout = self.replica.get_round_trip() * COMMIT_TIMEOUT
+                    + Duration::from_millis(MAX_UPLOAD_HOLD_MS);
+                let answer = tokio::time::timeout(timeout, self.replica.answer_upload(submission));
+                MixingResponse::Uploaded(answer.await.map_err(|_| Rejection::NoQuorum)??)
+            }
             MixingRequest::FindManifests { first, last } => {
                 MixingResponse::Manifests(self.replica.find_manifests(first, last)?)
             }

@@ -8,12 +8,13 @@ use async_trait::async_trait;
 use qcf_client::{
     Core, Timing,
     register::{
-        Code, CodeSource, Event, Proof, Register, RegisterError, RegisterOptions, SourceError,
+        Code, CodeSource, Event, Progress, Proof, Register, RegisterError, RegisterOptions,
+        SourceError,
     },
     transport::{ErrorKind, OperationContext, Transport, TransportError, TransportResponse},
 };
 use qcf_protocol::{
-    Descriptor, EpochRange, Request, Response, ServerIndex,
+    Descriptor, EpochRange, Rejection, Request, Response, ServerIndex,
     registration::{ProofError, Refusal, RegistrationResponse, Step},
     roster::get_fault_limit,
 };
@@ -33,6 +34,8 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Silent,
+    /// The relays reach neither them nor server f, although all of them still vote.
+    Unreachable,
     /// They accept the request for a challenge mail, and no code of theirs arrives.
     WithholdsCode,
     /// They are the first f to be shown the email, and refuse it. Each of those uploads takes 3 minutes.
@@ -48,6 +51,8 @@ enum Delay {
     Pause(u64),
     /// It is unreachable, and no server gives a further checkpoint.
     Outage,
+    /// It is in time, but every server refuses records as overloaded for this many seconds.
+    FullBlocks(u64),
 }
 
 struct SlowNetwork {
@@ -108,7 +113,11 @@ impl Transport for SlowNetwork {
             if matches!(self.delay, Delay::Outage) && !self.challenged_servers.borrow().is_empty() {
                 return pending().await;
             }
-            return Ok(TransportResponse::from_response(response));
+            let is_full = matches!(self.delay, Delay::FullBlocks(seconds) if self.start.elapsed().as_secs() < seconds);
+            return Ok(TransportResponse::from_response(match request {
+                Request::Submit(_) if is_full => Response::Rejected(Rejection::Overloaded),
+                _ => response,
+            }));
         };
         if matches!(request.step, Step::Challenge(_)) {
             assert!(matches!(response, Response::Registration(RegistrationResponse::Accepted)));
@@ -128,12 +137,16 @@ impl Transport for SlowNetwork {
                 return Ok(TransportResponse::from_response(Response::Registration(refusal)));
             }
         }
+        if usize::from(index) <= roster.get_fault_limit() && self.fault == Fault::Unreachable {
+            return Err(TransportError { kind: ErrorKind::QuorumUnreachable, was_sent: true });
+        }
         if usize::from(index) < roster.get_fault_limit() && self.fault == Fault::Silent {
             return pending().await;
         }
         if usize::from(index) == roster.get_fault_limit() {
             match self.delay {
                 Delay::Latency(seconds) => sleep(Duration::from_secs(seconds)).await,
+                Delay::FullBlocks(_) => {}
                 Delay::Pause(seconds) if self.start.elapsed().as_secs() >= seconds => {}
                 _ => {
                     return Err(TransportError {
@@ -153,6 +166,17 @@ fn run_registration(
     uses_email: bool,
     fault: Fault,
     delay: Delay,
+) -> (Result<(), RegisterError>, Duration) {
+    observe_registration(server_count, uses_email, fault, delay, |_, _| {})
+}
+
+/// Like [`run_registration`], and passes each progress to `on_progress` with the time since the start.
+fn observe_registration(
+    server_count: usize,
+    uses_email: bool,
+    fault: Fault,
+    delay: Delay,
+    mut on_progress: impl FnMut(Duration, Progress) + Send,
 ) -> (Result<(), RegisterError>, Duration) {
     let servers = Runtime::new().unwrap();
     let fixture = servers.block_on(Fixture::start(server_count));
@@ -177,6 +201,10 @@ fn run_registration(
         let mut codes = HonestCodes(Some(network.clone()));
         let proof = if uses_email { Proof::Email } else { Proof::Challenge(&mut codes) };
         let (address, options) = (get_reporter(), RegisterOptions::default());
+        let on_event = |event| match event {
+            Event::Progress(progress) => on_progress(network.start.elapsed(), progress),
+            event => on_event(event),
+        };
         let result = operation.register(&address, proof, &options, on_event).await;
         (result.map(|registered| fixture.assert_keys(&registered)), network.start.elapsed())
     })
@@ -196,6 +224,17 @@ fn slow_fourteenth_server_costs_only_time() {
         failures.extend(result.err().map(|error| format!("{fault:?}, {delay:?}: {error}")));
     }
     assert_eq!(failures, [""; 0]);
+}
+
+/// journal/decisions/registration-throughput.md
+#[test]
+fn full_blocks_cost_only_time_until_a_slow_server_would_have_failed() {
+    run_registration(7, false, Fault::Silent, Delay::FullBlocks(60)).0.unwrap();
+    let (result, duration) = run_registration(7, false, Fault::Silent, Delay::FullBlocks(u64::MAX));
+    assert!(
+        result.is_err() && (108..=120).contains(&duration.as_secs()),
+        "{result:?} after {duration:?}"
+    );
 }
 
 /// Of 10 servers, three are faulty, and so are three of the four intakes.
@@ -222,6 +261,31 @@ fn server_that_never_answers_ends_the_registration_despite_checkpoints() {
             "{result:?}"
         );
     }
+}
+
+/// journal/bugs/fixed/client/register-wait-1.md
+#[test]
+fn progress_names_the_awaited_servers_after_twelve_seconds_if_the_others_are_no_quorum() {
+    for (pause_s, expected) in [(20, &[(12, vec![0, 1, 2])][..]), (5, &[])] {
+        let mut reports = Vec::new();
+        let on_progress = |time: Duration, progress: Progress| {
+            reports.push((time.as_secs(), progress.awaited_servers.to_vec()))
+        };
+        observe_registration(7, false, Fault::Silent, Delay::Pause(pause_s), on_progress)
+            .0
+            .unwrap();
+        assert!(reports.last().unwrap().1.is_empty());
+        reports.retain(|(_, servers)| !servers.is_empty());
+        reports.dedup_by_key(|(_, servers)| servers.clone());
+        assert_eq!(reports, expected);
+    }
+}
+
+#[test]
+fn too_many_unreachable_servers_end_the_registration_after_twelve_seconds_despite_checkpoints() {
+    let (result, duration) = run_registration(7, false, Fault::Unreachable, Delay::Latency(0));
+    assert!(matches!(result, Err(RegisterError::NoQuorum { .. })), "{result:?}");
+    assert_eq!(duration.as_secs(), 12);
 }
 
 /// The deadline is 30 minutes.

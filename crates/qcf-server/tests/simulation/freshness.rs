@@ -69,7 +69,7 @@ fn a_read_waits_for_a_block_that_only_an_unreachable_server_has_committed() {
     }
 }
 
-/// At full load, the rounds alone take 94% of each peer's rate in `Lane::Attestations`.
+/// At full load, the rounds alone take 94% of each peer's rate in `WorkClass::Attestations`.
 #[test]
 fn attestations_resume_after_a_delay_spike_under_full_read_load() {
     Setup::new(13).run(async |cluster| {

@@ -213,7 +213,7 @@ fn a_seed_replays_the_same_run() {
 }
 
 #[test]
-#[ignore = "a few runs differ for an unknown cause; see journal/bug-replay-1.md"]
+#[ignore = "a few runs differ for an unknown cause; see journal/bugs/open/testing/replay-1.md"]
 fn a_seed_replays_the_same_run_with_byzantine_servers() {
     run_listed_seeds(list_seeds(10..11), |seed| {
         assert!(run_byzantine_faults(seed) == run_byzantine_faults(seed));

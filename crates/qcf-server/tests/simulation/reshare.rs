@@ -146,6 +146,47 @@ fn an_absent_server_gets_its_share_without_a_quorum_even_after_two_reshares() {
     });
 }
 
+/// No block follows the failed read, since the returning server is needed for a quorum.
+#[test]
+fn a_returning_server_reads_its_signing_key_again_without_a_restart() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        cluster.crash_server(1).await;
+        start_reshare(cluster, (0..4).collect()).await;
+        wait_for_handover(cluster).await;
+        cluster.servers[1].disk.keys.lock().is_unreadable = true;
+        cluster.start_server(1).await;
+        let is_following = |it: &Cluster| {
+            let tip = it.get_replica(1).unwrap().get_tip();
+            tip.is_some_and(|tip| tip.checkpoint.header.epoch == 1)
+        };
+        cluster.wait_until("server 1 follows the new epoch", 20_000, is_following).await;
+        cluster.add_attack(0, WithheldSteps(|_| true));
+        cluster.crash_server(0).await;
+        cluster.run_for(5000).await;
+        assert!(!cluster.is_active(1));
+        cluster.servers[1].disk.keys.lock().is_unreadable = false;
+        check_shares(cluster).await;
+    });
+}
+
+#[test]
+fn a_reshare_repairs_f_lost_shares() {
+    Setup::for_mixing(7).run(async |cluster| {
+        cluster.get_send_terms().await;
+        for server in 0..2 {
+            cluster.crash_server(server).await;
+            cluster.servers[server].disk.keys.lock().first_version = 1;
+            cluster.start_server(server).await;
+        }
+        cluster.run_for(3000).await;
+        assert!(!cluster.is_active(0) && !cluster.is_active(1));
+        start_reshare(cluster, (0..7).collect()).await;
+        wait_for_handover(cluster).await;
+        check_shares(cluster).await;
+    });
+}
+
 #[test]
 fn a_reshare_survives_a_power_loss_everywhere_at_every_stage() {
     let stages: [fn(Option<ReshareStage>) -> bool; 4] = [

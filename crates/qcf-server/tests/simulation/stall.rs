@@ -6,7 +6,7 @@ use qcf_testing::{cluster::Setup, limits::MAX_STALL_MS};
 
 const SENDS_PER_S: usize = 300;
 
-/// See `journal/bug-stall-1.md`.
+/// See `journal/bugs/fixed/server/stall-1.md`.
 #[test]
 fn one_slow_disk_in_a_bare_quorum_stops_no_commits() {
     Setup::new(7).run(async |cluster| {
@@ -41,7 +41,7 @@ fn a_server_that_lags_with_its_checks_does_not_wait_for_envelopes_that_it_holds(
 }
 
 /// Sends for 5 s. Returns the number of blocks, and of sends that are not accepted by then. See
-/// `journal/bug-storm-1.md`.
+/// `journal/bugs/fixed/server/storm-1.md`.
 fn send_beside_starved_server(cpu_slowdown: u32) -> (u64, usize) {
     let setup = Setup { slot_s: 3600, cover_per_mailbox_per_hour: 1, ..Setup::for_mixing(7) };
     setup.run(async |cluster| {

@@ -14,12 +14,14 @@ mod responder;
 mod selective_gossip;
 mod voter;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qcf_consensus::{Channel, votes::encode_vote};
-use qcf_protocol::{Checkpoint, VoteSubject, change::reshare::ReshareStep};
+use qcf_protocol::{
+    Checkpoint, Network, VoteSubject, change::reshare::ReshareStep, mixing::Transaction,
+};
 use qcf_server::{Hooks, Ledger, MixingFault};
 
 pub use self::{
@@ -57,6 +59,7 @@ pub struct ServerHooks {
     proposal_parent: Mutex<Option<Arc<Ledger>>>,
     mixing_fault: Mutex<Option<MixingFault>>,
     pub withheld_steps: Mutex<Option<StepFilter>>,
+    omitted_envelopes: Mutex<Option<OmittedEnvelopes>>,
 }
 
 pub type StepFilter = fn(&ReshareStep) -> bool;
@@ -64,7 +67,21 @@ pub type StepFilter = fn(&ReshareStep) -> bool;
 /// A server that posts none of the selected steps of a reshare.
 pub struct WithheldSteps(pub StepFilter);
 
+/// A leader that proposes everything but envelopes, `proposal_delay` after its view begins.
+#[derive(Clone, Copy)]
+pub struct OmittedEnvelopes {
+    pub proposal_delay: Duration,
+}
+
 impl Hooks for ServerHooks {
+    fn admits_transaction(&self, _network: &Network, transaction: &Transaction) -> bool {
+        self.omitted_envelopes.lock().is_none() || transaction.list_envelopes().is_empty()
+    }
+
+    fn get_proposal_delay(&self) -> Duration {
+        self.omitted_envelopes.lock().map_or(Duration::ZERO, |it| it.proposal_delay)
+    }
+
     fn observe_proposal_parent(&self, parent: &Arc<Ledger>) {
         *self.proposal_parent.lock() = Some(parent.clone());
     }
@@ -81,6 +98,12 @@ impl Hooks for ServerHooks {
 impl Attack for WithheldSteps {
     fn run_step(&mut self, cluster: &mut Cluster, server: usize) {
         *cluster.servers[server].hooks.withheld_steps.lock() = Some(self.0);
+    }
+}
+
+impl Attack for OmittedEnvelopes {
+    fn run_step(&mut self, cluster: &mut Cluster, server: usize) {
+        *cluster.servers[server].hooks.omitted_envelopes.lock() = Some(*self);
     }
 }
 

@@ -28,11 +28,12 @@ impl Attack for CostlyResponses {
                 let header = Header { body_digest: body.compute_digest(), ..header };
                 QueryResponse::Blocks(vec![Block { header, body }.into()])
             }
-            Query::Groups { .. } => {
+            Query::Payloads { .. } => {
                 let records =
                     vec![(submissions[0].log, submissions[0].record); MAX_GROUP_RECORD_COUNT];
                 let group = RecordGroup { slot: 0, records, pass: Signature([0; 64]) };
-                QueryResponse::Groups(vec![group.into(); MAX_BLOCK_GROUP_COUNT])
+                let groups = vec![group.into(); MAX_BLOCK_GROUP_COUNT];
+                QueryResponse::Payloads(Box::new(Body { groups, ..Body::default() }))
             }
             Query::Status { .. } => {
                 QueryResponse::Status(create_costly_status(cluster, 180 << 10)?)

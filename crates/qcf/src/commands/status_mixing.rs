@@ -57,7 +57,7 @@ fn describe_growth(growth: &GrowthReport) -> String {
         .map(|it| vec![it.mailbox.to_string(), it.record_count.to_string()]);
     format!(
         "{}\n\n{summary} Mailboxes with three times as many or more: {}.\n\
-         Every user of one downloads all of it. See \"When a mailbox is hot\" in docs/operations.md.",
+         Every user of one downloads all of it. See \"When a mailbox is hot\" in docs/operators/runbooks.md.",
         format_table(&Vec::from_iter([heading].into_iter().chain(rows))),
         growth.hot_mailbox_count
     )

@@ -11,7 +11,7 @@ use qcf_client::{
 };
 
 use super::{App, form::TRUNCATION_WARNING, layout::PageError};
-use crate::describe_send::describe_doubts;
+use crate::describe_send::describe_send_warnings;
 
 /// A post waits this long for its send to end. After that, the browser gets a page of its progress.
 const RESPONSE_DELAY: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ pub struct Drafts {
 pub enum Feedback {
     DraftSaved,
     /// The writer may send the draft all the same, or with `is_queued` queue it.
-    Doubt {
+    SendWarning {
         text: String,
         is_queued: bool,
     },
@@ -50,8 +50,8 @@ pub struct Post {
     pub is_save_only: bool,
     /// Whether the writer has pressed Queue in place of Send.
     pub is_queued: bool,
-    /// The [`Feedback::Doubt`] that the writer has seen and overruled.
-    pub confirmed_doubt: String,
+    /// The [`Feedback::SendWarning`] that the writer has seen and overruled.
+    pub confirmed_warning: String,
 }
 
 impl Drafts {
@@ -186,7 +186,7 @@ impl App {
 
     async fn queue_draft(&self, draft: Draft) {
         let (client, id) = (self.client.clone(), draft.id);
-        // The writer has confirmed the doubts of this text, which include its records.
+        // The writer has confirmed the send warnings of this text, which include its records.
         let options = SendOptions::default().with_several_records();
         let options = options.with_expected_version(draft.get_version());
         let feedback = match run_blocking(move || client.queue_draft(&draft, &options)).await {
@@ -212,7 +212,7 @@ impl App {
     /// Fails with the reason if `draft` stays unsent.
     async fn send_draft(self: &Arc<Self>, draft: &Draft) -> Result<(), Feedback> {
         let (app, id) = (self.clone(), draft.id);
-        // The writer has confirmed the doubts of this text, which include its records.
+        // The writer has confirmed the send warnings of this text, which include its records.
         let options = SendOptions::default().with_several_records();
         let options = options.with_expected_version(draft.get_version());
         let options = options.with_progress(move |progress| {
@@ -269,7 +269,7 @@ fn check_post(client: &Client, post: &mut Post) -> Option<Feedback> {
             return Some(Feedback::Problem(text.to_owned()));
         }
     }
-    describe_doubts(client, &post.draft, false)
-        .filter(|text| *text != post.confirmed_doubt)
-        .map(|text| Feedback::Doubt { text, is_queued: post.is_queued })
+    describe_send_warnings(client, &post.draft, false)
+        .filter(|text| *text != post.confirmed_warning)
+        .map(|text| Feedback::SendWarning { text, is_queued: post.is_queued })
 }

@@ -640,6 +640,9 @@ fn remove_stopped_servers_and_reshare(cluster: &TestCluster) {
     for options in ["--remove 5 --remove 6", "--reshare"] {
         let propose = format!("change propose --output proposal.toml {options}");
         let proposal = run_in_cluster(cluster, &propose).expect_json(0);
+        let inspect = "change inspect proposal.toml --network network.toml";
+        let text = build_command(cluster.get_layout().get_root(), inspect).run_text().stdout;
+        assert_eq!(text.contains("faulty falls from 2 to 1"), options != "--reshare", "{text}");
         approve_proposal(cluster, &proposal, &[0, 1, 2, 3, 4]);
         run_in_cluster(cluster, "change submit proposal.toml").expect_json(0);
     }
@@ -670,11 +673,21 @@ fn servers_that_were_stopped_through_two_reshares_erase_their_shares() {
     let cluster = TestCluster::launch(7);
     let network = load_network(&cluster.get_layout().get_network_file()).unwrap();
     let old_roster = &network.get_config().roster;
+    for index in [5, 6] {
+        let path = cluster.load_server_config(index).unwrap().key_directory.join("mixing");
+        wait_until("the server has mixing shares", || {
+            path.read_dir().is_ok_and(|mut entries| entries.next().is_some())
+        });
+    }
     remove_stopped_servers_and_reshare(&cluster);
     let restart_removed_server = |index| {
         assert!(open_keys(&cluster, index).load_roster_keys(old_roster).unwrap().is_some());
+        let directory = cluster.load_server_config(index).unwrap().key_directory.join("mixing");
+        let has_mixing_shares = || directory.read_dir().unwrap().next().is_some();
+        assert!(has_mixing_shares());
         cluster.start_server(index).unwrap();
         wait_for_erasure(&cluster, index, old_roster);
+        wait_until("the mixing shares are erased", || !has_mixing_shares());
         cluster.kill_servers(&[index]);
     };
     let relay_state = cluster.list_relays()[0].get_config_file();

@@ -35,6 +35,9 @@ fn source_without_a_profile_comes_back_to_a_reporter_with_two_devices() {
     restore(&format!("{words}xx")).expect_error(2, "word 10");
     let entries = &restore(&words.to_uppercase()).expect_json(0)["entries"];
     assert_eq!([&entries[0]["note"], &entries[1]["note"]], ["tip", "who?"]);
+    let repeat = source.build_command(&["restore", REPORTER, "--temporary"]);
+    let text = repeat.with_option("--codename-file", &file).run_text().stdout;
+    assert!(text.contains("Found 1 of") && text.contains("may still be on its way"), "{text}");
     assert_eq!(source.run(&["outbox"]).expect_json(0)["restored"][0]["note"], "tip");
     source.run(&["reply", entries[1]["id"].as_str().unwrap(), "--note", "me"]).expect_json(0);
     assert_eq!(reporter.fetch_notes(), ["me"]);

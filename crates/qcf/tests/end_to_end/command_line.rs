@@ -154,7 +154,7 @@ fn profile_keeps_an_http_proxy_which_resolves_names_and_no_output_has_its_passwo
     both.with_variable("QCF_SOCKS5", "127.0.0.1:9").run_json().expect_error(2, "--socks5");
 }
 
-/// See `journal/bug-https-1.md`.
+/// See `journal/bugs/fixed/transport/https-1.md`.
 #[test]
 fn error_for_an_invalid_proxy_omits_its_password() {
     for value in ["https://Ada:Secret@proxy:1", "http://Ada:Secret@proxy", "Ada:Secret@proxy:1"] {

@@ -49,9 +49,9 @@ fn page_sends_several_records_only_after_a_confirmation() {
     let form = format!("draft_id={}&address={ADDRESS}&note={note}", "1".repeat(64));
     let page = ui.submit_draft(&form);
     page.expect(200, "700 characters, in 2 records");
-    let doubt = page.find_between("name=\"confirmed_doubt\" value=\"", "\"");
-    assert!(doubt.contains("watches your connection"), "{doubt}");
+    let warning = page.find_between("name=\"confirmed_warning\" value=\"", "\"");
+    assert!(warning.contains("watches your connection"), "{warning}");
     assert_eq!(source.run(&["outbox"]).expect_json(0)["entries"], json!([]));
-    ui.submit_draft(&format!("{form}&confirmed_doubt={doubt}"));
+    ui.submit_draft(&format!("{form}&confirmed_warning={warning}"));
     crate::harness::wait_until("the note arrives", || reporter.fetch_notes() == [note.as_str()]);
 }

@@ -36,6 +36,14 @@ fn queued_note_waits_offline_and_leaves_with_a_later_sync() {
         (&drafts[0]["note"], &drafts[0]["is_queued"], &drafts[1]),
         (&json!("kept"), &json!(true), &Value::Null)
     );
+    let text = source.build_command(&["outbox"]).run_text().stdout;
+    assert!(text.contains("queued for `qcf sync`") && !text.contains("is empty"), "{text}");
+    let other_source = cluster.create_client("other-source");
+    queue_note(&other_source, REPORTER, "unsent");
+    let output = other_source.build_command(&["codename"]).run_text();
+    assert_eq!(output.exit_code, Some(4), "{output:?}");
+    assert!(output.stdout.contains("A queued note has not left this device"), "{output:?}");
+    assert!(!output.stdout.contains("may not have arrived"), "{output:?}");
 
     cluster.start_all();
     reporter.register(REPORTER);

@@ -96,3 +96,46 @@ fn page_leads_from_an_unknown_device_to_a_confirmed_revocation() {
     assert_eq!(thief.run(&["fetch"]).expect_json(5)["key_status"], "revoked");
     TestUi::launch(&thief).get("").expect(200, "Another device revoked this one");
 }
+
+#[test]
+fn follow_up_that_a_revoked_device_can_forge_is_never_shown_as_from_the_same_source() {
+    let cluster = TestCluster::launch(4);
+    let [reporter, source] = ["reporter", "source"].map(|name| cluster.create_client(name));
+    reporter.register(REPORTER);
+    let id = source.send(REPORTER, "tip")["id"].as_str().unwrap().to_owned();
+    reporter.fetch_notes();
+    let continue_thread = || {
+        let reply = reporter.run(&["reply", &id, "--note", "go on", "--yes"]).expect_json(0);
+        source.fetch_notes();
+        source
+            .run(&["reply", reply["id"].as_str().unwrap(), "--note", "more", "--yes"])
+            .expect_json(0);
+        reporter.run(&["fetch"]).expect_json(0)["messages"]
+            .as_array()
+            .unwrap()
+            .last()
+            .unwrap()
+            .clone()
+    };
+    let follow_up_id = continue_thread()["id"].as_str().unwrap().to_owned();
+    register_with(&reporter, &["--revoke-others", "--yes"]).expect_json(0);
+
+    let inbox = reporter.run(&["inbox"]).expect_json(0);
+    let follow_up =
+        inbox["messages"].as_array().unwrap().iter().find(|it| it["note"] == "more").unwrap();
+    assert_eq!([&follow_up["is_follow_up"], &follow_up["is_unverified_follow_up"]], [false, true]);
+    assert!(follow_up["sender_warning"].as_str().unwrap().contains("revoked device"));
+    let ui = TestUi::launch(&reporter);
+    for text in [
+        reporter.build_command(&["inbox"]).run_text().stdout,
+        reporter.build_command(&["thread", &id]).run_text().stdout,
+        ui.get("").text,
+        ui.get(&format!("message?id={follow_up_id}")).text,
+    ] {
+        let has_warning = text.contains("NOT verified") || text.contains("Unverified follow-up");
+        assert!(has_warning && !text.contains("from the same source"), "{text}");
+    }
+    ui.get(&format!("message?id={id}")).expect(200, "a revoked device knows the thread");
+    drop(ui);
+    assert_eq!(continue_thread()["is_follow_up"], true);
+}

@@ -284,7 +284,7 @@ fn wipe_counts_the_note_of_a_refused_entry() {
     ui.post("wipe", "").expect(422, "Nothing was wiped");
 }
 
-/// journal/bug-advice-1.md
+/// journal/bugs/fixed/client/advice-1.md
 #[test]
 fn stopped_temporary_send_gets_one_instruction() {
     use std::{

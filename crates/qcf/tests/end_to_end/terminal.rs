@@ -461,7 +461,7 @@ fn resend_that_asks_does_not_repeat_what_another_has_sent_meanwhile() {
     terminal.expect_exit(2);
 }
 
-/// journal/bug-reclient-2.md
+/// journal/bugs/fixed/client/reclient-2.md
 #[test]
 fn resend_that_asks_does_not_repeat_what_another_has_sent_and_deleted_meanwhile() {
     let cluster = TestCluster::launch(4);

@@ -153,7 +153,7 @@ fn get_log_file(node: &Path) -> PathBuf {
     node.join("notice.log")
 }
 
-/// Runs the commands of `docs/next-channel.md` with the reporter's and the source's session keys.
+/// Runs the commands of `docs/users/reporters.md` with the reporter's and the source's session keys.
 fn follow_next_channel_guide(
     tor: &mut TorNetwork,
     directory: &Path,
@@ -161,7 +161,9 @@ fn follow_next_channel_guide(
 ) {
     let service_directory = directory.join("onion");
     let run_block = |index: usize, session_key: &str| {
-        let block = include_str!("../../../../docs/next-channel.md").split("```sh").nth(index + 1);
+        let guide = include_str!("../../../../docs/users/reporters.md");
+        let (_, section) = guide.split_once("\n## Move to a messenger").unwrap();
+        let block = section.split("```sh").nth(index + 1);
         let mut command = Command::new("sh");
         command.args(["-ec", block.unwrap().split_once("```").unwrap().0]);
         command.envs([("SESSION_KEY", session_key), ("SAFETY_NUMBER", "12345")]);

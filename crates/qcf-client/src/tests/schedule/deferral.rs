@@ -111,3 +111,18 @@ async fn sync_within_a_day_of_a_deadline_by_the_device_clock_is_not_deferrable()
     let times_ms = [0, deadline_ms - DAY_MS - HOUR_MS, deadline_ms - HOUR_MS, deadline_ms + DAY_MS];
     assert_eq!(times_ms.map(allows_deferral), [true, true, false, false]);
 }
+
+/// A relay could otherwise tell a new profile from one that awaits a reply.
+#[tokio::test(start_paused = true)]
+async fn first_sync_of_a_new_profile_is_deferred_like_any_other() {
+    let (simulation, _) = create_user().await;
+    let reader = User::new(&simulation);
+    for _ in 0..2 {
+        simulation.take_calls();
+        let deferred = run_sync(&simulation, &reader).await;
+        assert!(deferred.is_deferred() && simulation.take_calls().is_empty());
+        let delay_ms = deferred.completeness.get_next_sync_ms().unwrap() - deferred.time_ms;
+        assert!((90_000..570_000).contains(&delay_ms), "{delay_ms}");
+        assert_eq!(run_sync(&simulation, &reader).await.freshness, Freshness::Fresh);
+    }
+}

@@ -91,7 +91,7 @@ async fn no_request_for_a_manifest_waits_until_another_is_searched_and_stored() 
     assert!(entries.unwrap().iter().all(|entry| matches!(entry.status, SendStatus::Saved(_))));
 }
 
-/// journal/bug-collect-1.md
+/// journal/bugs/fixed/client/collect-1.md
 #[tokio::test(start_paused = true)]
 async fn commit_count_of_a_collection_does_not_grow_with_its_receipts() {
     let mut commit_counts = Vec::new();
@@ -158,7 +158,7 @@ async fn sync_leaves_the_receipt_of_silent_servers_to_the_next_call() {
     assert_eq!(user.sync(&FetchOptions::default()).await.unwrap().finished_sends.len(), 1);
 }
 
-/// journal/bug-third-5.md
+/// journal/bugs/fixed/client/third-5.md
 #[tokio::test(start_paused = true)]
 async fn collection_returns_the_failure_of_a_repeated_upload() {
     let simulation = Simulation::with_slots(4, SLOT_S);
@@ -187,12 +187,15 @@ async fn observe_syncs(
     assert!(send_without_waiting(&user).await.is_accepted);
     simulation.advance_time(DAY_MS);
     simulation.lock().bytes_per_s = Some(32_000 / 8);
+    // Each sync must add a chunk of 32 parts.
+    let entry_count = cover_counts.0 + cover_counts.1;
+    let chunk_count = entry_count.div_ceil(32 * qcf_protocol::mixing::MANIFEST_PART_ENTRY_COUNT);
     loop {
         let status = user.get_profile().list_outbox().unwrap().remove(0).status;
         if status.is_final() {
             return (status, observations);
         }
-        assert!(observations.len() < 16, "the download is too slow: {observations:?}");
+        assert!(observations.len() < chunk_count, "the download is too slow: {observations:?}");
         let size = std::fs::metadata(user.directory.path().join("profile.db")).unwrap().len();
         simulation.take_calls();
         simulation.lock().clear_downlink();
@@ -216,7 +219,7 @@ async fn observe_syncs(
     }
 }
 
-/// The manifest has 164 kB, as on a quiet day, and the link 32 kbit/s.
+/// The manifest has 244 kB, as on a quiet day, and the link 32 kbit/s.
 #[tokio::test(start_paused = true)]
 async fn syncs_on_a_slow_link_continue_one_download_wherever_it_lists_the_record() {
     const COVER_COUNT: usize = 16_383;
@@ -248,6 +251,28 @@ async fn syncs_ask_for_a_late_manifest_until_its_period_is_deleted() {
     simulation.set_mixing_behavior(MixingBehavior::Honest);
     simulation.advance_time(3 * PERIOD_MS);
     assert_eq!(resolve_status(&user).await, SendStatus::AcceptedWithoutReceipt);
+    let report = user.sync(&FetchOptions::default()).await.unwrap();
+    assert_eq!(report.completeness.next_collection_ms, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_schedules_a_late_manifest_after_a_sixteenth_of_its_delay_within_72_s_and_an_hour() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let _ = send_without_waiting(&user).await;
+    simulation.set_mixing_behavior(MixingBehavior::StallBatches);
+    let status = user.get_profile().list_outbox().unwrap().remove(0).status;
+    // The latest time of a first request is 13% of a slot after its end.
+    let due_ms = status.get_pending_receipt().unwrap().get_slot_range_ms().end + 156_000;
+    for (delay_s, expected_interval_s) in [(0, 72), (1600, 100), (16_000, 1000), (160_000, 3600)] {
+        simulation.lock().ledger.time_ms = due_ms + delay_s * 1000;
+        simulation.take_calls();
+        let completeness = user.sync(&FetchOptions::default()).await.unwrap().completeness;
+        let next_ms = completeness.next_collection_ms.unwrap();
+        let interval_s = (next_ms - completeness.latest_time_ms.unwrap()) / 1000;
+        assert_eq!((interval_s, take_collection_count(&simulation)), (expected_interval_s, 1));
+        assert!(completeness.get_next_sync_ms().unwrap() <= next_ms);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -111,7 +111,7 @@ async fn upgrade_keeps_a_message_deleted_that_directly_precedes_the_last_hour() 
     }
 }
 
-/// journal/bug-vote-1.md
+/// journal/bugs/open/client/vote-1.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a deleted message has returned")]
 async fn upgrade_keeps_a_message_of_the_last_hour_deleted() {

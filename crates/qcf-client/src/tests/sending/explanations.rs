@@ -101,6 +101,25 @@ async fn empty_restore_names_a_wait_that_covers_the_longest_note() {
     assert_eq!(restored.request_ids, [report.id.unwrap()], "{advice}");
 }
 
+/// journal/bugs/fixed/client/restore-pending-1.md
+#[tokio::test(start_paused = true)]
+async fn restore_is_complete_only_until_a_time_before_each_undelivered_backup() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let (user, device) = (User::new(&simulation), User::new(&simulation));
+    let codename = user.get_codename().await.unwrap();
+    let options = SendOptions::default().with_several_records().without_waiting();
+    let draft = create_draft(&create_long_text(1000));
+    let id = user.send_with_options(&draft, &options, pending()).await.unwrap().id.unwrap();
+    let (acceptance_ms, mut results) = (simulation.lock().ledger.time_ms, Vec::new());
+    for _ in 0..10 {
+        let report = device.restore_requests(&get_ada(), &codename).await.unwrap();
+        results.push((report.request_ids == [id], report.complete_until_ms >= acceptance_ms));
+        simulation.advance_time(SLOT_MS);
+    }
+    results.dedup();
+    assert_eq!(results, [(false, false), (true, false), (true, true)]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn repeat_of_a_note_that_awaits_its_manifest_is_offered_no_search() {
     let overload = MixingBehavior::RejectUpload(Rejection::Overloaded);

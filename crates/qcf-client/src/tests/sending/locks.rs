@@ -62,7 +62,7 @@ async fn stopped_send_waits_only_briefly_for_the_lock_to_store_its_draft() {
     assert_eq!((status, count_saved_records(&simulation)), (Some(DraftStatus::Unsent(draft)), 0));
 }
 
-/// journal/bug-binding-5.md
+/// journal/bugs/fixed/client/binding-5.md
 #[tokio::test(start_paused = true)]
 async fn stopped_send_leaves_a_draft_although_the_profile_is_locked_for_4_s() {
     let simulation = Simulation::new(4);

@@ -6,7 +6,10 @@ use std::collections::HashSet;
 use anyhow::Result;
 use parking_lot::Mutex;
 use qcf_client::Core;
-use qcf_protocol::{mixing::ManifestEntry, record::compute_record_id};
+use qcf_protocol::{
+    mixing::{Fingerprint, ManifestEntry},
+    record::compute_record_id,
+};
 
 use crate::{
     cover_pool::CoverPool,
@@ -17,7 +20,7 @@ pub struct Flood {
     sender: Sender,
     cover: CoverPool,
     /// Of the records that he has sent, by mailbox.
-    fingerprints: Mutex<HashSet<(u16, [u8; 4])>>,
+    fingerprints: Mutex<HashSet<(u16, Fingerprint)>>,
 }
 
 impl Flood {

@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use parking_lot::Mutex;
 use qcf_client::{Note, Outcome};
 use qcf_mixnet::SLICE_ROW_COUNT;
 use qcf_protocol::mixing::{BatchId, ENVELOPE_RECORD_COUNT};
@@ -22,8 +21,6 @@ use crate::{
 
 /// A whole slot, so that a source does not fall into step with one order of authors.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
-/// This many sends of one source in a row that are no trial end the audit.
-const MAX_FAILURE_COUNT: usize = 20;
 /// The observer's records for each trial. They span her slot and the next, since her plan may come later.
 const FLOOD_RECORD_COUNT: u32 = 6;
 const FLOOD_INTERVAL: Duration = Duration::from_millis(333);
@@ -49,9 +46,7 @@ impl Setup<'_> {
         pair_count: usize,
     ) -> Result<Advantage> {
         let _lies = JoinSet::from_iter([self.servers.clone().cycle_modes(known_hops)]);
-        let counts = Mutex::new([0; 2]);
-        let trials =
-            run_workers(&self.sources, |source| self.run_source(source, pair_count, &counts))?;
+        let trials = self.run_rounds(pair_count)?;
         let batches = Handle::current().block_on(async {
             let fresh = self.core.start_operation().get_fresh_checkpoint().await?;
             self.servers
@@ -72,25 +67,22 @@ impl Setup<'_> {
         Ok(Advantage::measure(&samples))
     }
 
-    async fn run_source(
-        &self,
-        source: &Source,
-        pair_count: usize,
-        counts: &Mutex<[usize; 2]>,
-    ) -> Result<Vec<Trial>> {
-        let (mut trials, mut failure_count) = (Vec::new(), 0);
-        while counts.lock().iter().any(|count| *count < pair_count) {
-            let Some(trial) = self.watch_send(source).await? else {
-                failure_count += 1;
-                ensure!(
-                    failure_count < MAX_FAILURE_COUNT,
-                    "{failure_count} sends in a row were not saved"
-                );
-                continue;
-            };
-            failure_count = 0;
-            counts.lock()[usize::from(trial.is_to_suspect)] += 1;
-            trials.push(trial);
+    /// Every source sends once in each round. A slot costs the servers its cover however few send in it, so
+    /// sources that each kept their own pace would spread over ever more slots.
+    fn run_rounds(&self, pair_count: usize) -> Result<Vec<Trial>> {
+        let mut trials: Vec<Trial> = Vec::new();
+        while [false, true].into_iter().any(|class| {
+            trials.iter().filter(|trial| trial.is_to_suspect == class).count() < pair_count
+        }) {
+            let round = run_workers(&self.sources, async |source| {
+                Ok(Vec::from_iter(self.watch_send(source).await?))
+            })?;
+            ensure!(
+                !round.is_empty(),
+                "none of the {} sends of a round was saved",
+                self.sources.len()
+            );
+            trials.extend(round);
         }
         Ok(trials)
     }

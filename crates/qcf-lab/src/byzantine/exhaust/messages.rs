@@ -164,9 +164,7 @@ impl<'a> MessageBuilder<'a> {
             Small::StatusQuery => {
                 encode_query(Query::Status { epoch: self.epoch.saturating_sub(1) })
             }
-            Small::TransactionsQuery => {
-                encode_query(Query::Transactions { digest, indexes: vec![0] })
-            }
+            Small::TransactionsQuery => encode_query(Query::Payloads { digest, indexes: vec![0] }),
             Small::ExtentQuery => {
                 let PageRequest { log, length, start, .. } = self.create_page_requests()?.pop()?;
                 let extent = ExtentId { log, index: (start / EXTENT_RECORD_COUNT) as u32 };
@@ -203,7 +201,9 @@ impl<'a> MessageBuilder<'a> {
                 encode_compact(CompactBlock { change, ..self.create_compact_block(view) })
             }
             Large::CompactRecords => {
-                let submissions = self.factory.create_batch(MAX_COMPACT_SUBMISSION_COUNT);
+                let submissions = (0..MAX_COMPACT_SUBMISSION_COUNT)
+                    .map(|_| (rand::random(), Some(FREE_WORK)))
+                    .collect();
                 let transactions =
                     (0..MAX_BLOCK_TRANSACTION_COUNT).map(|_| rand::random()).collect();
                 encode_compact(CompactBlock {
@@ -262,10 +262,9 @@ impl<'a> MessageBuilder<'a> {
                 };
                 let submission =
                     EnvelopeSubmission { beacon_number: 0, envelopes: vec![envelope; 3] };
-                QueryResponse::Transactions(vec![
-                    Transaction::Envelopes(submission).into();
-                    MAX_BLOCK_TRANSACTION_COUNT
-                ])
+                let transactions =
+                    vec![Transaction::Envelopes(submission).into(); MAX_BLOCK_TRANSACTION_COUNT];
+                QueryResponse::Payloads(Box::new(Body { transactions, ..Body::default() }))
             }
             Large::ExtentResponse => QueryResponse::Extent(vec![0; MAX_COPY_SIZE]),
             Large::SummaryResponse => QueryResponse::Summary(self.tip.create_summary().into()),

@@ -139,7 +139,7 @@ impl Behavior for Exhaust {
                 QueryResponse::Pages(_) => {
                     *response = builder.create_response(Large::PagesResponse)
                 }
-                QueryResponse::Transactions(_) => {
+                QueryResponse::Payloads(_) => {
                     *response = builder.create_response(Large::TransactionsResponse)
                 }
                 QueryResponse::Extent(_) => {

@@ -330,7 +330,7 @@ async fn protected_headers_need_no_attestation_only_as_copies_of_signed_headers(
     }
 }
 
-/// journal/bug-mime-2.md
+/// journal/bugs/fixed/mail/mime-2.md
 #[tokio::test]
 async fn styled_html_under_an_unsigned_content_type_needs_no_attestation() {
     let fixture = Fixture::start().await;

@@ -283,7 +283,7 @@ impl ReadSession {
                     if !verifier.owes_records() {
                         self.streams
                             .values_mut()
-                            .for_each(|other| other.mark_if_overtaken(id, count));
+                            .for_each(|other| other.mark_if_superseded(id, count));
                     }
                 }
             }

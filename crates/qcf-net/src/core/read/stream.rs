@@ -101,7 +101,7 @@ impl Stream {
     /// While other streams keep the link busy, a stalled one has no idle time. It is late once the
     /// stream `id` has delivered its `record_count`, if that was requested after this one opened and
     /// owed as much.
-    pub fn mark_if_overtaken(&mut self, id: CallId, record_count: u64) {
+    pub fn mark_if_superseded(&mut self, id: CallId, record_count: u64) {
         self.is_late |= self.verifier.owes_records()
             && self.last_id_at_opening < id
             && self.owed_count_at_opening.max(1) <= record_count;

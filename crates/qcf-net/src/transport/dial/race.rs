@@ -235,7 +235,7 @@ impl DialRace {
     /// Returns the most informative error. A minority of the relays cannot end an operation's retries by
     /// claiming another version.
     fn select_relay_error(&self) -> ErrorKind {
-        let is_mismatch = |error: &&ErrorKind| matches!(error, ErrorKind::RelayVersion { .. });
+        let is_mismatch = |error: &&ErrorKind| error.is_relay_mismatch();
         let errors = self.relay_errors.iter().map(|(_, error)| error);
         let is_majority = 2 * errors.clone().filter(is_mismatch).count() > self.relay_count;
         match errors.max_by_key(is_mismatch) {

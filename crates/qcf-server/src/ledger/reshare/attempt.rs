@@ -74,6 +74,21 @@ impl Attempt {
             && self.dealings.len() < current.get_quorum()
             && !self.dealings.contains_key(&dealer)
             && !self.rejections.contains_key(&dealer)
+            && !self.excludes_dealer(current, dealer)
+    }
+
+    /// Rosters that are too large for proofs cannot identify a false dealing. So every other attempt, from the
+    /// first, excludes the departing servers if a quorum continues. The attempts between them admit all, in
+    /// case a continuing server has lost its share.
+    fn excludes_dealer(&self, current: &Roster, dealer: ServerIndex) -> bool {
+        let descriptors = &self.request.descriptors;
+        let is_departing = |member: &Member| {
+            descriptors.iter().all(|it| it.identity_key != member.descriptor.identity_key)
+        };
+        self.number % 2 == 1
+            && !permits_proofs(current, descriptors.len())
+            && descriptors.len() - self.new_members.get_count() >= current.get_quorum()
+            && current.members.get(usize::from(dealer)).is_some_and(is_departing)
     }
 
     pub fn takes_confirmation(&self, current: &Roster, member: ServerIndex) -> bool {

@@ -295,3 +295,25 @@ fn dealings_without_proofs_need_every_member_and_are_replaced_after_a_timeout() 
         attempt.reshare.has_proofs && attempt.reshare.id != first.id && attempt.dealings.is_empty()
     );
 }
+
+/// journal/bugs/fixed/operations/large-roster-1.md
+#[test]
+fn departing_server_cannot_deal_in_every_other_attempt_of_a_roster_without_proofs() {
+    // 54 continuing servers are a quorum of 55, and none of 85.
+    for (server_count, expected_results) in [(55, [false, true, false]), (85, [true; 3])] {
+        let mut fixture = Fixture::with_servers(server_count);
+        fixture.change.proposal.descriptors.as_mut().unwrap().truncate(54);
+        fixture.reshares.add_request(&fixture.test.network, &fixture.change);
+        for server in 0..54 {
+            let announcement = fixture.create_announcement(server);
+            fixture.post_step(server, ReshareStep::Announcement(announcement)).unwrap();
+        }
+        let results = [0, 1, 2].map(|grace_count| {
+            fixture.advance_time(grace_count);
+            let [continuing, departing] = [0, 54].map(|dealer| fixture.create_dealing(dealer));
+            fixture.post_step(0, continuing).unwrap();
+            fixture.post_step(54, departing).is_ok()
+        });
+        assert_eq!(results, expected_results, "{server_count} servers");
+    }
+}

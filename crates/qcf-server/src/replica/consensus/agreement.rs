@@ -53,7 +53,8 @@ impl<E: Runtime> Replica<E> {
             Some(VoterAction::CheckProofs(checks)) => {
                 for check in checks {
                     costs::record_job();
-                    let run = move || Ok(Completion::ProofChecked(check.run()));
+                    let cache = self.handle.proof_cache.clone();
+                    let run = move || Ok(Completion::ProofChecked(check.run(&cache)));
                     self.tasks.push(spawn_blocking_task(&self.context, run).boxed());
                 }
             }

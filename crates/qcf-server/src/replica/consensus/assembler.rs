@@ -1,4 +1,4 @@
-//! Rebuilds each leader's block from the groups and transactions that this server holds.
+//! Rebuilds each leader's block from the payloads that this server holds.
 //!
 //! A compact block takes these payloads when it arrives, so the mempool may evict them afterwards.
 //! One that arrives later costs one lookup for each incomplete proposal.
@@ -34,7 +34,7 @@ pub struct ProposalAssembler {
 struct Assembly {
     digest: Digest,
     compact: Box<CompactBlock>,
-    /// The groups, and then the transactions.
+    /// The submissions, the groups, and then the transactions.
     payloads: Vec<Option<Payload>>,
     /// The index of each payload that has not arrived.
     missing: HashMap<RecordKey, usize>,
@@ -67,9 +67,12 @@ impl ProposalAssembler {
     ) -> Option<Arc<Block>> {
         let (view, digest) = (compact.header.view, compact.header.compute_digest());
         self.views.get(&view)?;
-        let payload_count = compact.groups.len() + compact.transactions.len();
+        let CompactBlock { submissions, groups, transactions, .. } = &*compact;
+        let payload_count = submissions.len() + groups.len() + transactions.len();
         costs::record_records(payload_count);
-        let keys = compact.groups.iter().map(|(key, _)| key).chain(&compact.transactions);
+        let keys = (submissions.iter().map(|(key, _)| key))
+            .chain(groups.iter().map(|(key, _)| key))
+            .chain(transactions);
         let missing: HashMap<_, _> = keys.copied().zip(0..).collect();
         // A block that holds a payload twice is invalid.
         if missing.len() < payload_count {
@@ -106,27 +109,15 @@ impl ProposalAssembler {
         self.take_complete_blocks()
     }
 
-    /// Returns the query for the groups that the proposed block `digest` lacks, or else for its
-    /// transactions, unless it is not being rebuilt or was asked for before.
+    /// Returns the query for the payloads that the proposed block `digest` lacks, unless it is not being
+    /// rebuilt or was asked for before.
     pub fn request_missing_payloads(&mut self, digest: Digest) -> Option<Query> {
         let mut assemblies = self.incomplete.values_mut();
         let assembly =
             assemblies.find(|assembly| assembly.digest == digest && !assembly.is_requested)?;
         assembly.is_requested = true;
-        let list_missing = |payloads: &[Option<Payload>]| -> Vec<u32> {
-            (0..)
-                .zip(payloads)
-                .filter(|(_, payload)| payload.is_none())
-                .map(|(index, _)| index)
-                .collect()
-        };
-        let (groups, transactions) = assembly.payloads.split_at(assembly.compact.groups.len());
-        Some(match list_missing(groups) {
-            indexes if indexes.is_empty() => {
-                Query::Transactions { digest, indexes: list_missing(transactions) }
-            }
-            indexes => Query::Groups { digest, indexes },
-        })
+        let missing = (0..).zip(&assembly.payloads).filter(|(_, payload)| payload.is_none());
+        Some(Query::Payloads { digest, indexes: missing.map(|(index, _)| index).collect() })
     }
 
     pub fn remove_old_views(&mut self, engine_view: u64) {
@@ -144,31 +135,39 @@ impl ProposalAssembler {
 impl Assembly {
     fn fill_payload(&mut self, candidate: &Candidate) {
         let Some(index) = self.missing.remove(&candidate.get_key()) else { return };
-        // A group can have several valid passes.
-        if let Payload::Group(group) = self.payloads[index].insert(candidate.payload.clone())
-            && let Some(&(_, pass)) =
-                self.compact.groups.get(index).filter(|(_, pass)| *pass != group.pass)
-        {
-            Arc::make_mut(group).pass = pass;
+        let CompactBlock { submissions, groups, .. } = &*self.compact;
+        // A record can have several valid solutions, and a group several valid passes.
+        match self.payloads[index].insert(candidate.payload.clone()) {
+            Payload::Record(submission) => {
+                submission.work = submissions.get(index).and_then(|(_, work)| *work);
+            }
+            Payload::Group(group) => {
+                let named = index.checked_sub(submissions.len()).and_then(|it| groups.get(it));
+                if let Some(&(_, pass)) = named.filter(|(_, pass)| *pass != group.pass) {
+                    Arc::make_mut(group).pass = pass;
+                }
+            }
+            Payload::Transaction(_) => {}
         }
     }
 
     fn into_block(self) -> Arc<Block> {
-        let CompactBlock { header, change, submissions, nonce_roots, .. } = *self.compact;
+        let CompactBlock { header, change, nonce_roots, .. } = *self.compact;
         let body = Payload::split_list(self.payloads.into_iter().flatten());
-        Arc::new(Block { header, body: Body { submissions, nonce_roots, change, ..body } })
+        Arc::new(Block { header, body: Body { nonce_roots, change, ..body } })
     }
 }
 
 pub fn create_compact_block(executed: &Executed) -> CompactBlock {
     let Block { header, body } = &*executed.block;
-    let (group_keys, transaction_keys) =
-        executed.payload_keys[body.submissions.len()..].split_at(body.groups.len());
+    let (submission_keys, other_keys) = executed.payload_keys.split_at(body.submissions.len());
+    let (group_keys, transaction_keys) = other_keys.split_at(body.groups.len());
+    let submissions = submission_keys.iter().zip(&body.submissions);
     let groups = group_keys.iter().zip(&body.groups);
     CompactBlock {
         header: header.clone(),
         change: body.change.clone(),
-        submissions: body.submissions.clone(),
+        submissions: submissions.map(|(key, submission)| (*key, submission.work)).collect(),
         groups: groups.map(|(key, group)| (*key, group.pass)).collect(),
         transactions: transaction_keys.to_vec(),
         nonce_roots: body.nonce_roots.clone(),
@@ -177,16 +176,16 @@ pub fn create_compact_block(executed: &Executed) -> CompactBlock {
 
 #[cfg(test)]
 mod tests {
-    use qcf_protocol::RecordGroup;
+    use qcf_protocol::{RecordGroup, Submission};
 
     use qcf_crypto::{ed25519::Signature, meter::Meter};
 
     use super::*;
-    use crate::replica::testing::Fixture;
+    use crate::replica::testing::{Fixture, INVALID_WORK};
 
     /// Returns a block of one submission and `group_count` groups, and an assembler that has received
-    /// its proposal while the mempool held only the first `held_count` groups. The mempool is gone
-    /// afterwards.
+    /// its proposal while the mempool held only the submission and the first `held_count` groups. The
+    /// mempool is gone afterwards.
     fn start_assembly(group_count: usize, held_count: usize) -> (Arc<Block>, ProposalAssembler) {
         let mut fixture = Fixture::new(4);
         let groups = Vec::from_iter((0..group_count).flat_map(|_| fixture.create_groups(0, 1)));
@@ -194,7 +193,9 @@ mod tests {
         for group in &groups[..held_count] {
             assert!(mempool.insert(fixture.verify_payload(group.clone()), None, 0));
         }
-        let body = Body { submissions: fixture.create_submissions(1), groups, ..Body::default() };
+        let submissions = fixture.create_submissions(1);
+        assert!(mempool.insert(fixture.verify_payload(submissions[0].clone()), None, 0));
+        let body = Body { submissions, groups, ..Body::default() };
         let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
         let mut assembler = ProposalAssembler::default();
         assembler.claim_view(1);
@@ -208,16 +209,30 @@ mod tests {
     }
 
     #[test]
-    fn a_block_is_rebuilt_from_its_own_submissions_and_evicted_late_and_fetched_groups() {
+    fn a_block_is_rebuilt_from_evicted_late_and_fetched_payloads() {
         let (block, mut assembler) = start_assembly(4, 2);
         let (digest, groups) = (block.header.compute_digest(), &block.body.groups);
         assert_eq!(offer_group(&mut assembler, &groups[3]), []);
         assert_eq!(
             assembler.request_missing_payloads(digest),
-            Some(Query::Groups { digest, indexes: vec![2] })
+            Some(Query::Payloads { digest, indexes: vec![3] })
         );
         assert_eq!(assembler.request_missing_payloads(digest), None);
         assert_eq!(offer_group(&mut assembler, &groups[2]), std::slice::from_ref(&block));
+    }
+
+    #[test]
+    fn a_missing_record_is_requested_and_gets_the_work_that_its_leader_names() {
+        let (block, mut assembler) = start_assembly(1, 0);
+        let (digest, compact) =
+            (block.header.compute_digest(), assembler.incomplete[&1].compact.clone());
+        assert_eq!(assembler.insert_proposal(compact, &Mempool::new(4)), None);
+        let expected = Query::Payloads { digest, indexes: vec![0, 1] };
+        assert_eq!(assembler.request_missing_payloads(digest), Some(expected));
+        assert_eq!(offer_group(&mut assembler, &block.body.groups[0]), []);
+        let submission =
+            Submission { work: Some(INVALID_WORK), ..block.body.submissions[0].clone() };
+        assert_eq!(assembler.offer_candidates(&[Candidate::new(submission)]), [block]);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use qcf_consensus::PeerKey;
 use qcf_protocol::{Block, Body, Digest, pass::get_block_quota};
 
 use super::{
@@ -33,6 +34,9 @@ pub const USUAL_VIEW_GAP: u64 = 2;
 const MIN_SHARE_SIZE: usize = 4;
 /// 13,000 records a second at the default block interval. It leaves over half of a block to envelopes.
 const MAX_SLICE_COUNT: usize = 2;
+/// How many records with work and envelopes together a block takes of one origin, in base quotas. It bounds
+/// the work that a voter verifies for a faulty origin, and leaves envelopes 20 beside any number of records.
+const PAID_QUOTA_FACTOR: usize = 36;
 
 pub struct BlockBuilder {
     hooks: Arc<dyn Hooks>,
@@ -44,10 +48,15 @@ pub struct BlockBuilder {
 struct BlockShare {
     /// Bounds what voters must fetch and verify for an origin that gossips to the leader alone.
     origin_quota: usize,
+    /// The same for all kinds of payload that are paid with work.
+    paid_quota: usize,
     size: usize,
     /// Returns how much of its origin's quota a payload uses.
     get_weight: fn(&Payload) -> usize,
 }
+
+/// How many records with work and envelopes a block holds of each origin.
+type PaidCounts = HashMap<Option<PeerKey>, usize>;
 
 pub enum BuilderAction {
     /// Call again at this time, or when a record, nonce or change arrives.
@@ -139,15 +148,17 @@ impl BlockBuilder {
         let committed_view = if committed.epoch == epoch.number { committed.view } else { 0 };
         let share = BlockShare::new(epoch.get_server_count(), view.saturating_sub(committed_view));
         let is_included = |key: &_, expiry_s| chain.is_included(parent, key, expiry_s);
-        body.submissions = share.scale_for_work().select_payloads(&pending.mempool, |candidate| {
-            let Payload::Record(submission) = &candidate.payload else { return None };
-            let (key, leaf) = (candidate.get_key(), candidate.hashes[0].leaf);
-            let is_added = !is_included(&key, submission.record.get_expiry_s())
-                && self.hooks.admits_submission(submission)
-                && executor.add_record(submission, key, leaf).is_ok();
-            is_added.then(|| (**submission).clone())
-        });
-        body.groups = share.select_payloads(&pending.mempool, |candidate| {
+        let (mempool, paid_counts) = (&pending.mempool, &mut PaidCounts::new());
+        body.submissions =
+            share.scale_for_work().select_payloads(mempool, paid_counts, |candidate| {
+                let Payload::Record(submission) = &candidate.payload else { return None };
+                let (key, leaf) = (candidate.get_key(), candidate.hashes[0].leaf);
+                let is_added = !is_included(&key, submission.record.get_expiry_s())
+                    && self.hooks.admits_submission(submission)
+                    && executor.add_record(submission, key, leaf).is_ok();
+                is_added.then(|| (**submission).clone())
+            });
+        body.groups = share.select_payloads(mempool, paid_counts, |candidate| {
             let Payload::Group(group) = &candidate.payload else { return None };
             costs::record_table_accesses(group.records.len());
             let is_added = self.hooks.admits_group(group)
@@ -160,7 +171,7 @@ impl BlockBuilder {
         let ends_roster = body.change.as_ref().is_some_and(|change| change.handover.is_some());
         for kind in TransactionKind::ALL.into_iter().filter(|_| !ends_roster) {
             let transactions =
-                share.scale_for(kind).select_payloads(&pending.mempool, |candidate| {
+                share.scale_for(kind).select_payloads(mempool, paid_counts, |candidate| {
                     let Payload::Transaction(transaction) = &candidate.payload else { return None };
                     let find_position =
                         |key: &_, expiry_s| chain.find_position(parent, key, expiry_s);
@@ -186,7 +197,7 @@ impl BlockShare {
         let late_view_count =
             view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
         let size = (origin_quota * server_count).unbounded_shr(late_view_count).max(MIN_SHARE_SIZE);
-        Self { origin_quota, size, get_weight: |_| 1 }
+        Self { origin_quota, paid_quota: origin_quota * PAID_QUOTA_FACTOR, size, get_weight: |_| 1 }
     }
 
     fn scale_for_work(self) -> Self {
@@ -203,7 +214,7 @@ impl BlockShare {
             Payload::Transaction(transaction) => transaction.list_envelopes().len().max(1),
             _ => 1,
         };
-        Self { origin_quota: self.origin_quota * factor, size, get_weight }
+        Self { origin_quota: self.origin_quota * factor, size, get_weight, ..self }
     }
 
     /// Offers the origins' oldest candidates to `try_add` in turn, each once, and returns what it
@@ -211,15 +222,21 @@ impl BlockShare {
     fn select_payloads<T>(
         self,
         mempool: &Mempool,
+        paid_counts: &mut PaidCounts,
         mut try_add: impl FnMut(&Candidate) -> Option<T>,
     ) -> Vec<T> {
         let (mut origin_counts, mut offered_keys) = (HashMap::<_, usize>::new(), HashSet::new());
         let selected = mempool.list_entries().filter_map(|(origin, entry)| {
+            let Candidate { payload, .. } = &entry.candidate;
             let count = origin_counts.entry(origin).or_default();
-            let is_offered =
-                *count < self.origin_quota && offered_keys.insert(entry.candidate.get_key());
+            let paid_count =
+                payload.is_paid_with_work().then(|| paid_counts.entry(origin).or_default());
+            let is_offered = *count < self.origin_quota
+                && paid_count.as_deref().is_none_or(|count| *count < self.paid_quota)
+                && offered_keys.insert(entry.candidate.get_key());
             let added = is_offered.then(|| try_add(&entry.candidate))??;
-            *count += (self.get_weight)(&entry.candidate.payload);
+            let weight = (self.get_weight)(payload);
+            paid_count.into_iter().chain([count]).for_each(|count| *count += weight);
             Some(added)
         });
         selected.take(self.size).collect()
@@ -323,7 +340,7 @@ mod tests {
     #[test]
     fn work_and_groups_each_get_a_quota_for_each_origin_and_less_when_views_are_late() {
         let mut scenario = Scenario::with_empty_parent();
-        scenario.add_records(400);
+        scenario.add_records(1000);
         for (index, slot) in [(1, 0), (1, 1), (2, 0)].repeat(20) {
             let Scenario { fixture, pending, .. } = &mut scenario;
             let group = fixture.create_groups(slot, 1).remove(0);
@@ -333,7 +350,7 @@ mod tests {
                 0
             ));
         }
-        for (view, expected) in [(2, [128, 15, 5]), (4, [40, 7, 3]), (20, [16, 3, 1])] {
+        for (view, expected) in [(2, [640, 15, 5]), (4, [160, 7, 3]), (20, [64, 3, 1])] {
             scenario.request.slot.view = view;
             let body = &scenario.build_block().body;
             let count_groups = |slot| body.groups.iter().filter(|group| group.slot == slot).count();
@@ -347,14 +364,14 @@ mod tests {
         for _ in 0..200 {
             assert!(scenario.pending.mempool.insert(scenario.fixture.create_candidate(), None, 0));
         }
-        assert_eq!(scenario.build_block().body.submissions.len(), 4 * get_block_quota(4));
+        assert_eq!(scenario.build_block().body.submissions.len(), 16 * get_block_quota(4));
     }
 
     #[test]
     fn records_that_every_server_holds_get_the_quotas_of_all_origins() {
         let mut scenario = Scenario::with_empty_parent();
         let Scenario { fixture, pending, .. } = &mut scenario;
-        for submission in fixture.create_submissions(200) {
+        for submission in fixture.create_submissions(700) {
             pending.mempool.insert(fixture.verify_payload(submission.clone()), None, 0);
             let gossiped = Candidate::new(submission);
             for peer in fixture.epoch.list_peer_keys() {
@@ -363,7 +380,7 @@ mod tests {
         }
         let block = scenario.build_block();
         let ids: HashSet<_> = block.body.submissions.iter().map(Submission::compute_id).collect();
-        assert_eq!([block.body.submissions.len(), ids.len()], [MAX_COMPACT_SUBMISSION_COUNT; 2]);
+        assert_eq!([block.body.submissions.len(), ids.len()], [640; 2]);
     }
 
     #[test]
@@ -384,9 +401,36 @@ mod tests {
             assert!(mempool.insert(fixture.verify_payload(submission), None, 0));
         }
         let share = BlockShare::new(4, 0);
-        let count_selected =
-            |share: BlockShare| share.select_payloads(&mempool, |_| Some(())).len();
+        let count_selected = |share: BlockShare| {
+            share.select_payloads(&mempool, &mut PaidCounts::new(), |_| Some(())).len()
+        };
         assert_eq!(count_selected(share), 10);
         assert_eq!(count_selected(BlockShare { get_weight: |_| 5, ..share }), 2);
+    }
+
+    #[test]
+    fn the_kinds_of_payload_that_are_paid_with_work_share_one_quota_of_their_origin() {
+        let (mut fixture, mut mempool) = (Fixture::new(40), Mempool::new(40));
+        for origin in [None, Some(fixture.get_key(1))].repeat(50) {
+            assert!(mempool.insert(fixture.create_candidate(), origin, 0));
+        }
+        let (share, mut paid_counts) = (BlockShare::new(40, 0), PaidCounts::new());
+        let counts = [share.scale_for_work(), share.scale_for(TransactionKind::Envelopes)]
+            .map(|share| share.select_payloads(&mempool, &mut paid_counts, |_| Some(())).len());
+        assert_eq!(counts, [2 * 16, 2 * 20]);
+    }
+
+    /// journal/decisions/registration-throughput.md
+    #[test]
+    fn two_blocks_of_a_bare_quorum_take_the_notices_of_300_registrations() {
+        let (mut fixture, mut mempool) = (Fixture::new(40), Mempool::new(40));
+        for index in (1..=27).cycle().take(300) {
+            assert!(mempool.insert(fixture.create_candidate(), Some(fixture.get_key(index)), 0));
+        }
+        for view_gap in [USUAL_VIEW_GAP, USUAL_VIEW_GAP + 1] {
+            let share = BlockShare::new(40, view_gap).scale_for_work();
+            let selected = share.select_payloads(&mempool, &mut PaidCounts::new(), |_| Some(()));
+            assert_eq!(selected.len(), 300);
+        }
     }
 }

@@ -3,12 +3,13 @@
 
 use std::sync::Arc;
 
-use qcf_crypto::ed25519;
+use qcf_crypto::{ed25519, hash::hash_labeled};
 use qcf_protocol::{
     Body, Digest, LogId, Network, Record, RecordGroup, Submission, beacon::Beacon,
     mixing::Transaction,
 };
 
+use super::proof_cache::ProofCache;
 use crate::ledger::{Ledger, ProofContext, RecordHashes, RecordKey, hash_group, to_record_key};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,7 +171,7 @@ impl Candidate {
     /// Returns whether the proofs are valid in the latest epoch of `network`. Work that needs a beacon is
     /// invalid before [`Self::attach_beacon`], and a transaction before [`Self::attach_context`].
     #[must_use]
-    pub fn verify_proof(&mut self, network: &Network) -> bool {
+    pub fn verify_proof(&mut self, network: &Network, cache: &ProofCache) -> bool {
         let is_met = |rule: &ProofRule| match (&self.payload, *rule) {
             (Payload::Record(submission), ProofRule::Work { difficulty }) => {
                 let challenge = self.beacon.compute_challenge(self.id);
@@ -185,8 +186,30 @@ impl Candidate {
                 .is_some_and(|context| context.verify(network, transaction).is_ok()),
             (Payload::Group(group), _) => group.verify_pass(network, &self.id).is_ok(),
         };
-        self.verified_rule = self.payload.find_rule(network).filter(is_met);
+        self.verified_rule = self.payload.find_rule(network).filter(|rule| {
+            match self.compute_input_digest(network) {
+                Some(input_digest) => cache.find_or_verify(input_digest, || is_met(rule)),
+                None => is_met(rule),
+            }
+        });
         self.verified_rule.is_some()
+    }
+
+    /// Returns a digest of all that decides whether the proofs of a record or of envelopes are valid, which
+    /// includes the beacon of one branch. Returns `None` for the other payloads, which have one sender.
+    fn compute_input_digest(&self, network: &Network) -> Option<Digest> {
+        let subject = (self.id, network.get_config().epoch);
+        match (&self.payload, &self.context) {
+            (Payload::Record(submission), _) => {
+                Some(hash_labeled("qcf-record-check", &(subject, submission.work, self.beacon)))
+            }
+            (_, Some(ProofContext::Envelopes { beacon, slot_keys })) => {
+                let terms =
+                    slot_keys.iter().map(|it| (it.slot.record_difficulty, it.key_number, it.key));
+                Some(hash_labeled("qcf-envelope-check", &(subject, beacon, Vec::from_iter(terms))))
+            }
+            _ => None,
+        }
     }
 
     pub fn get_verified_rule(&self) -> Option<ProofRule> {
@@ -236,11 +259,12 @@ mod tests {
         };
         let terms = network.get_work_terms_at(time_ms).unwrap();
         let cover = terms.create_cover(0, &mut StdRng::seed_from_u64(1));
+        let cache = ProofCache::default();
         let check_work = |beacon: Beacon, ledger: &Ledger| {
             let challenge = beacon.compute_challenge(cover.compute_id());
             let work = Work::solve(&challenge, terms.difficulty, || ControlFlow::Continue(()));
             let mut candidate = Candidate::new(Submission { work, ..cover });
-            (candidate.attach_beacon(&network, ledger), candidate.verify_proof(&network))
+            (candidate.attach_beacon(&network, ledger), candidate.verify_proof(&network, &cache))
         };
         let (ledger, old_beacon) =
             append_block(&Ledger::create_genesis(&network), time_ms - 10 * MINUTE_MS);
@@ -251,5 +275,14 @@ mod tests {
         }
         let results = [Beacon(None), old_beacon, beacon].map(|it| check_work(it, &ledger));
         assert_eq!(results, [(true, false), (true, false), (true, true)]);
+
+        // The cache holds a success for this record and work, under the beacon of another branch.
+        let work =
+            Work::solve(&beacon.compute_challenge(cover.compute_id()), terms.difficulty, || {
+                ControlFlow::Continue(())
+            });
+        let mut candidate =
+            Candidate { beacon: old_beacon, ..Candidate::new(Submission { work, ..cover }) };
+        assert!(!candidate.verify_proof(&network, &cache));
     }
 }

@@ -7,5 +7,6 @@ pub(super) mod candidate;
 pub(super) mod chain;
 pub(super) mod engine_supervisor;
 pub(super) mod finalizer;
+pub(super) mod proof_cache;
 pub(super) mod timeout_scaler;
 pub(super) mod voter;

@@ -13,6 +13,7 @@ use qcf_protocol::{Block, Digest, Network, constants::MAX_CLOCK_LEAD_MS};
 use super::{
     candidate::{Candidate, Payload},
     chain::{Chain, ChainError},
+    proof_cache::ProofCache,
 };
 use crate::ledger::{Executed, Invalid};
 use crate::replica::{
@@ -249,7 +250,7 @@ impl ExecutedProposal {
 }
 
 impl ProofCheck {
-    pub fn run(self) -> ProofCheckResult {
+    pub fn run(self, cache: &ProofCache) -> ProofCheckResult {
         let is_valid = self.indexes.iter().all(|&index| {
             let body = &self.executed.block.body;
             Payload::from_body(body, index).map(Candidate::new).is_some_and(|mut candidate| {
@@ -257,7 +258,7 @@ impl ProofCheck {
                     candidate.attach_context(self.executed.proof_contexts[index].clone());
                 }
                 candidate.attach_beacon(&self.network, &self.executed.ledger)
-                    && candidate.verify_proof(&self.network)
+                    && candidate.verify_proof(&self.network, cache)
             })
         });
         ProofCheckResult {
@@ -345,7 +346,7 @@ mod tests {
                     VoterAction::CheckProofs(checks) => {
                         for check in checks {
                             checked_count += check.indexes.len();
-                            self.voter.finish_proof_check(check.run());
+                            self.voter.finish_proof_check(check.run(&ProofCache::default()));
                         }
                     }
                     VoterAction::Accept(_) => return (checked_count, Ok(())),
@@ -398,7 +399,9 @@ mod tests {
         assert!(scenario.check_proposal(request).is_none());
         scenario.is_endorsed = true;
         assert_eq!(scenario.decide_vote(request), (0, Ok(())));
-        checks.into_iter().for_each(|check| scenario.voter.finish_proof_check(check.run()));
+        checks
+            .into_iter()
+            .for_each(|check| scenario.voter.finish_proof_check(check.run(&ProofCache::default())));
     }
 
     #[test]
@@ -541,7 +544,7 @@ mod tests {
         assert_eq!(record_counts, [PROOF_CHECK_SIZE, 1]);
         for check in checks {
             assert!(scenario.voter.is_checking_proofs());
-            scenario.voter.finish_proof_check(check.run());
+            scenario.voter.finish_proof_check(check.run(&ProofCache::default()));
         }
         assert!(!scenario.voter.is_checking_proofs());
     }
@@ -595,7 +598,9 @@ mod tests {
         let valid = scenario.fixture.create_submissions(3);
         let request = scenario.propose_block(2, valid);
         assert!(scenario.check_proposal(request).is_none());
-        checks.into_iter().for_each(|check| scenario.voter.finish_proof_check(check.run()));
+        checks
+            .into_iter()
+            .for_each(|check| scenario.voter.finish_proof_check(check.run(&ProofCache::default())));
         assert_eq!(scenario.decide_vote(request), (3, Ok(())));
     }
 }

@@ -21,7 +21,7 @@ use crate::replica::{
 };
 
 /// The interval between a server's rounds is this for each member of the roster. Each server then
-/// signs 250 times a second at most, which is within the rate of `Lane::Attestations`.
+/// signs 250 times a second at most, which is within the rate of `WorkClass::Attestations`.
 const ROUND_INTERVAL_MS_PER_SERVER: u64 = 4;
 const MIN_ROUND_INTERVAL: RoundTrips = RoundTrips(0.5);
 /// A round without a quorum of signatures asks the other servers again, which may just have started.
@@ -41,7 +41,7 @@ pub struct Attester {
     rounds: VecDeque<Round>,
     next_round_ms: u64,
     /// Each request moves this one interval ahead. Retries thus get only the rate that new rounds leave:
-    /// beyond it a peer's lane would queue every request, and so cause further retries.
+    /// beyond it a peer's work class would queue every request, and so cause further retries.
     next_retry_ms: u64,
 }
 

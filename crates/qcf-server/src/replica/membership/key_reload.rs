@@ -10,8 +10,8 @@ use qcf_consensus::Runtime;
 use crate::replica::{Completion, Replica, create_epoch, storage::disk::spawn_blocking_task};
 
 /// The delay doubles, because each read of a damaged file logs an error and searches for a flipped bit.
-const FIRST_RELOAD_DELAY: Duration = Duration::from_secs(1);
-const MAX_RELOAD_DELAY: Duration = Duration::from_secs(60);
+pub(super) const FIRST_RELOAD_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MAX_RELOAD_DELAY: Duration = Duration::from_secs(60);
 
 pub struct KeyReload {
     epoch: u64,

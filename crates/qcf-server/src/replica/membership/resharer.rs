@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
+use futures::{FutureExt, future::Fuse};
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::{PeerKey, Runtime};
 use qcf_crypto::{
@@ -18,6 +19,7 @@ use qcf_protocol::{
 };
 use rand::{SeedableRng, rngs::StdRng};
 
+use super::key_reload::{FIRST_RELOAD_DELAY, MAX_RELOAD_DELAY};
 use crate::{
     hooks::{Hooks, MixingFault},
     ledger::{
@@ -49,8 +51,10 @@ pub struct Resharer {
 #[derive(Default)]
 struct State {
     participation: Option<Participation>,
-    /// The digests of the pending and the applied result, once this server has done all that it can.
+    /// The digests of the pending and the applied result, once this server has tried to open them.
     opened_results: [Option<Digest>; 2],
+    /// Whether this server is a member of one of those, and got no share. A read error may be transient.
+    is_share_missing: bool,
 }
 
 /// What this server has contributed to one attempt.
@@ -70,6 +74,7 @@ struct Participation {
 impl Resharer {
     pub async fn run(self, mut context: impl Runtime) -> anyhow::Result<Infallible> {
         let (mut tips, mut state) = (self.replica.tip.clone(), State::default());
+        let (mut retry_timer, mut retry_delay) = (Fuse::terminated(), FIRST_RELOAD_DELAY);
         loop {
             let tip = tips.borrow_and_update().clone();
             if let Some(tip) = tip.filter(|tip| state.has_work(tip)) {
@@ -86,9 +91,18 @@ impl Resharer {
                     continue;
                 }
             }
-            if tips.changed().await.is_err() {
-                // The replica has stopped, and reports the cause.
-                return std::future::pending().await;
+            if std::mem::take(&mut state.is_share_missing) {
+                retry_timer = Box::pin(context.sleep(retry_delay)).fuse();
+                retry_delay = (2 * retry_delay).min(MAX_RELOAD_DELAY);
+            }
+            tokio::select! {
+                biased;
+                // No block may follow while this server lacks its share.
+                () = &mut retry_timer => state.opened_results = [None; 2],
+                result = tips.changed() => if result.is_err() {
+                    // The replica has stopped, and reports the cause.
+                    return std::future::pending().await;
+                },
             }
         }
     }
@@ -99,13 +113,13 @@ impl Resharer {
             .take_if(|own| attempt.is_none_or(|it| it.reshare.id != own.attempt_id));
         let [pending, applied] = state.list_unopened_results(tip);
         if let Some(result) = applied {
-            if self.open_result(result)? {
+            if self.open_result(state, result)? {
                 self.replica.send_command(Command::ReloadKeys)?;
             }
             state.opened_results[1] = Some(result.get_digest());
         }
         if let Some(result) = pending {
-            self.open_result(result)?;
+            self.open_result(state, result)?;
             state.opened_results[0] = Some(result.get_digest());
         }
         if let Some(attempt) = attempt
@@ -134,13 +148,16 @@ impl Resharer {
     }
 
     /// Returns whether this server has its keys of the roster of `result`.
-    fn open_result(&self, result: &ReshareResult) -> anyhow::Result<bool> {
+    fn open_result(&self, state: &mut State, result: &ReshareResult) -> anyhow::Result<bool> {
         let ReshareResult { terms, roster, reshare, dealings, .. } = result;
         if self.keys.has_saved_keys(roster)? {
             return Ok(true);
         }
         let dealings = Vec::from_iter(dealings.iter().map(|(dealer, dealing)| (*dealer, dealing)));
-        let Some(keys) = self.open_keys(roster, reshare, &dealings)? else { return Ok(false) };
+        let Some(keys) = self.open_keys(roster, reshare, &dealings)? else {
+            state.is_share_missing |= roster.find_index(&self.identity_key).is_some();
+            return Ok(false);
+        };
         self.keys.save_roster_keys(terms, roster, &keys)?;
         tracing::info!(roster.version, "stored a new share of the master key");
         Ok(true)

@@ -59,13 +59,14 @@ pub async fn run_dkgs<E: Runtime>(environment: Arc<Environment<E>>) -> anyhow::R
         let Some(keys) = tip.ledger.get_mixing().map(|mixing| &mixing.keys) else { continue };
         share_files.erase_unused(&environment, keys).await?;
         share_files.report_missing(&environment, &tip, keys).await?;
-        let dkg = keys.dkg.as_ref();
-        participation
-            .take_if(|own: &mut Participation| dkg.is_none_or(|dkg| dkg.number != own.number));
         // A member of a pending roster serves no client, so it cannot know that its tip is current.
         let is_guest = tip.membership.is_none()
             && keys.find_receiver_roster().is_some()
             && tip.is_in_latest_epoch();
+        // A participation holds keys, and a removed server may never commit the block that ends its DKG.
+        let dkg = keys.dkg.as_ref().filter(|_| is_guest || tip.membership.is_some());
+        participation
+            .take_if(|own: &mut Participation| dkg.is_none_or(|dkg| dkg.number != own.number));
         if let Some(dkg) = dkg.filter(|_| is_guest || environment.is_current(&tip)) {
             let own = match &mut participation {
                 Some(own) => own,

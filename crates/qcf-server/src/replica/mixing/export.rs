@@ -1,4 +1,4 @@
-//! Writes a finished batch as the file that `docs/auditing.md` describes. An operator's command asks for it
+//! Writes a finished batch as the file that `docs/reference/auditing.md` describes. An operator's command asks for it
 //! through a directory, so only someone who may write the server's data can make it download a batch.
 
 use std::{

@@ -166,8 +166,11 @@ impl<E: Runtime> Mixer<E> {
 
     fn end_steps(&mut self, tip: &Tip, mixing: &MixingState, due_hops: &[HopId]) {
         // A repair replaces the shares of a batch that is decrypted ahead, and blocks then refuse the old ones.
+        // A step holds keys, and a removed server may never commit the block that ends it.
         let is_obsolete = |id: &HopId, step: &mut RunningStep| {
-            !due_hops.contains(id) || step.share_number != find_share_number(tip, mixing, id.batch)
+            tip.membership.is_none()
+                || !due_hops.contains(id)
+                || step.share_number != find_share_number(tip, mixing, id.batch)
         };
         let steps = Vec::from_iter(self.steps.extract_if(.., is_obsolete));
         for (id, step) in steps {

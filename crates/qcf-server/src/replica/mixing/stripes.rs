@@ -3,7 +3,11 @@
 //! The author splits the output and the proof into one stripe for each of the first attesters. Each fetches
 //! its own stripe from the author and offers it to the others. The author supplies whatever they do not.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -23,6 +27,8 @@ const MIN_STRIPED_SIZE: usize = WINDOW_SIZE;
 const CONCURRENT_STRIPE_COUNT: usize = 4;
 /// A holder gets this much longer than a stripe is expected to take.
 const HOLDER_DELAY: RoundTrips = RoundTrips(10.0);
+/// The same once a holder has been late. The others have had that long to fetch their stripes.
+const LATER_HOLDER_DELAY: RoundTrips = RoundTrips(2.0);
 /// The pause after a holder has answered that it lacks its stripe.
 const POLL_INTERVAL: RoundTrips = RoundTrips(1.0);
 
@@ -104,9 +110,12 @@ impl<E: Runtime> Step<E> {
         }
         let own_duration_ms = environment.get_now_ms().saturating_sub(start_ms);
 
+        let has_late_holder = &AtomicBool::new(false);
         let download_stripe = async |(stripe, range): (Stripe, Range<usize>)| {
             let (name, size) = (name_stripe(statement, &range), range.len());
-            let bytes = match self.download_from_holder(stripe, name, size, own_duration_ms).await {
+            let download =
+                self.download_from_holder(stripe, name, size, own_duration_ms, has_late_holder);
+            let bytes = match download.await {
                 None => download_from_author(name, size).await,
                 bytes => bytes,
             };
@@ -131,6 +140,7 @@ impl<E: Runtime> Step<E> {
         name: Digest,
         size: usize,
         own_duration_ms: u64,
+        has_late_holder: &AtomicBool,
     ) -> Option<Vec<u8>> {
         if holder == self.own_index || !self.list_connected_servers().contains(holder) {
             return None;
@@ -145,12 +155,16 @@ impl<E: Runtime> Step<E> {
             }
         };
         let transfer_ms = environment.convert_to_ms(RoundTrips(size as f64 / WINDOW_SIZE as f64));
-        let timeout_ms =
-            environment.convert_to_ms(HOLDER_DELAY) + own_duration_ms.max(2 * transfer_ms);
+        let delay =
+            if has_late_holder.load(Ordering::Relaxed) { LATER_HOLDER_DELAY } else { HOLDER_DELAY };
+        let timeout_ms = environment.convert_to_ms(delay) + own_duration_ms.max(2 * transfer_ms);
         tokio::select! {
             biased;
             bytes = download => self.check_stripe(digest, bytes).await,
-            () = environment.context.sleep(Duration::from_millis(timeout_ms)) => None,
+            () = environment.context.sleep(Duration::from_millis(timeout_ms)) => {
+                has_late_holder.store(true, Ordering::Relaxed);
+                None
+            }
         }
     }
 
@@ -179,7 +193,7 @@ fn name_list(statement: &HopStatement) -> Digest {
 }
 
 /// Returns the name under which the stripe with this `range` is offered. With a name from the list, a faulty
-/// author could make every attester download any blob of an honest server. See `journal/bug-stripe-1.md`.
+/// author could make every attester download any blob of an honest server. See `journal/bugs/fixed/mixing/stripe-1.md`.
 fn name_stripe(statement: &HopStatement, range: &Range<usize>) -> Digest {
     hash_labeled("qcf-v3-hop-stripe-name", &(statement, range.start as u64))
 }

@@ -16,6 +16,10 @@ use tokio::sync::oneshot;
 
 /// The niceness of the threads. A busy core gives them a tenth of its time.
 const NICENESS: i32 = 10;
+/// An operation below each cost runs on that many threads at most. Threads without work spin and wake each
+/// other, which would take much of the CPU time of a small batch.
+const POOL_SIZES: [(Duration, usize); 3] =
+    [(Duration::from_millis(25), 1), (Duration::from_millis(250), 4), (Duration::MAX, usize::MAX)];
 
 /// Lower values run first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +70,7 @@ impl Permit {
         cost: Duration,
         operation: impl FnOnce() -> T + Send,
     ) -> anyhow::Result<T> {
-        let pool = get_pool()?;
+        let pool = get_pool(cost)?;
         meter::add(cost);
         Ok(pool.install(operation))
     }
@@ -90,18 +94,20 @@ impl Drop for Permit {
     }
 }
 
-fn get_pool() -> anyhow::Result<&'static ThreadPool> {
-    static POOL: OnceLock<ThreadPool> = OnceLock::new();
-    if let Some(pool) = POOL.get() {
+fn get_pool(cost: Duration) -> anyhow::Result<&'static ThreadPool> {
+    static POOLS: [OnceLock<ThreadPool>; POOL_SIZES.len()] = [const { OnceLock::new() }; _];
+    let index = POOL_SIZES.partition_point(|(max_cost, _)| *max_cost < cost);
+    if let Some(pool) = POOLS[index].get() {
         return Ok(pool);
     }
     let pool = ThreadPoolBuilder::new()
+        .num_threads(rayon::current_num_threads().min(POOL_SIZES[index].1))
         .thread_name(|_| "qcf-mixing".into())
         // On Linux this applies to the calling thread alone.
         .start_handler(|_| _ = rustix::process::setpriority_process(None, NICENESS))
         .build()
         .context("cannot start the threads that mix")?;
-    Ok(POOL.get_or_init(|| pool))
+    Ok(POOLS[index].get_or_init(|| pool))
 }
 
 #[cfg(test)]
@@ -109,6 +115,14 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_small_operation_runs_on_one_thread_and_a_large_one_on_all() {
+        let count_threads = |cost_ms| {
+            Permit(None).run(Duration::from_millis(cost_ms), rayon::current_num_threads).unwrap()
+        };
+        assert_eq!([1, 10_000].map(count_threads), [1, rayon::current_num_threads()]);
+    }
 
     #[test]
     fn the_oldest_batch_runs_first_and_an_abandoned_waiter_is_skipped() {

@@ -1,4 +1,4 @@
-//! The event loop's handling of peer messages: admission, the lanes, and passing each result to
+//! The event loop's handling of peer messages: admission, the work classes, and passing each result to
 //! its component.
 
 use std::{sync::Arc, time::Duration};
@@ -7,15 +7,18 @@ use bytes::Bytes;
 use futures::FutureExt;
 use qcf_consensus::{Engine, Inbound, PeerKey, PeerSender, Runtime, votes::DoubleVote};
 use qcf_crypto::meter::{self, Meter};
-use qcf_protocol::{Block, ServerIndex, attestation::Statement, mixing::Transaction};
+use qcf_protocol::{
+    Block, Body, ServerIndex, attestation::Statement, constants::MAX_BLOCK_RECORD_COUNT,
+    mixing::Transaction,
+};
 
 use super::{
     Peers, PendingQuery, Requester,
-    admission::{Expectations, Item, Lane, MessageKind, Verdict, Violation},
+    admission::{Expectations, Item, MessageKind, Verdict, Violation, WorkClass},
     costs,
     jobs::{Checked, Job, decode_pending, decode_query, decode_readiness},
     messages::{PeerStatus, ProposalMessage, Query, QueryKind, QueryResponse},
-    responder::{list_blocks, list_groups, list_transactions},
+    responder::{list_blocks, list_payloads},
 };
 use crate::replica::{
     Completion, Replica,
@@ -33,8 +36,8 @@ use crate::replica::{
     time::to_system_time,
 };
 
-/// After work of this cost on its lanes, the event loop turns to the engine and to other tasks.
-const LANE_TIME_SLICE: Duration = Duration::from_micros(300);
+/// After work of this cost on its work classes, the event loop turns to the engine and to other tasks.
+const WORK_TIME_SLICE: Duration = Duration::from_micros(300);
 
 struct LoopExpectations<'a> {
     epoch: u64,
@@ -45,7 +48,7 @@ struct LoopExpectations<'a> {
     peers: &'a Peers,
 }
 
-/// What the event loop does with an item that it has taken from a lane.
+/// What the event loop does with an item that it has taken from a work class.
 enum Dispatch {
     Run(Job),
     Done(Checked),
@@ -101,27 +104,27 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
-    /// Takes items from the lanes in turn. Returns whether it stopped at the end of its time slice.
-    pub(in crate::replica) fn serve_lanes(&mut self) -> anyhow::Result<bool> {
+    /// Takes items from the work classes in turn. Returns whether it stopped at the end of its time slice.
+    pub(in crate::replica) fn serve_work_queues(&mut self) -> anyhow::Result<bool> {
         self.apply_blocked_peers();
         let slice = Meter::start();
         loop {
             let mut has_served = false;
-            for lane in Lane::ALL {
+            for class in WorkClass::ALL {
                 // The vote of this view needs the cores more than the records of later blocks do.
-                if matches!(lane, Lane::GossipChecks | Lane::TransactionChecks)
+                if matches!(class, WorkClass::GossipChecks | WorkClass::TransactionChecks)
                     && self.voter.is_checking_proofs()
                 {
                     continue;
                 }
                 if let Some((peer, item)) =
-                    self.admission.get_lane(lane).start_item(self.time.now_ms)
+                    self.admission.get_work_queue(class).start_item(self.time.now_ms)
                 {
-                    self.serve_item(lane, peer, item)?;
+                    self.serve_item(class, peer, item)?;
                     has_served = true;
                 }
             }
-            if !has_served || slice.get_cost() >= LANE_TIME_SLICE {
+            if !has_served || slice.get_cost() >= WORK_TIME_SLICE {
                 return Ok(has_served);
             }
         }
@@ -130,17 +133,17 @@ impl<E: Runtime> Replica<E> {
     /// Applies `checked`, and charges `peer` for that and for `earlier_cost`.
     pub(in crate::replica) fn finish_item(
         &mut self,
-        lane: Lane,
+        class: WorkClass,
         peer: PeerKey,
         checked: Checked,
         earlier_cost: Duration,
     ) -> anyhow::Result<()> {
         let (result, cost) = meter::measure(|| self.apply_checked(peer, checked));
-        self.admission.finish_item(lane, peer, earlier_cost + cost, &self.time);
+        self.admission.finish_item(class, peer, earlier_cost + cost, &self.time);
         result
     }
 
-    fn serve_item(&mut self, lane: Lane, peer: PeerKey, item: Item) -> anyhow::Result<()> {
+    fn serve_item(&mut self, class: WorkClass, peer: PeerKey, item: Item) -> anyhow::Result<()> {
         let transport_cost = match &item {
             Item::Message(_, bytes) | Item::Response(_, bytes) => {
                 costs::get_transport_cost(bytes.len())
@@ -148,10 +151,10 @@ impl<E: Runtime> Replica<E> {
             Item::Records(_) => Duration::ZERO,
         };
         let meter = Meter::start();
-        costs::record_table_accesses(Lane::ALL.len());
+        costs::record_table_accesses(WorkClass::ALL.len());
         let checked = match self.dispatch_item(peer, item).unwrap_or_else(Dispatch::from) {
             Dispatch::Done(checked) => checked,
-            Dispatch::Run(job) if lane.get_limits().worker_count == 0 => {
+            Dispatch::Run(job) if class.get_limits().worker_count == 0 => {
                 job.run(&self.epoch.network)?
             }
             Dispatch::Run(job) => {
@@ -160,13 +163,13 @@ impl<E: Runtime> Replica<E> {
                     (self.epoch.network.clone(), transport_cost + meter.get_cost());
                 let run = move || {
                     let (checked, cost) = meter::measure(|| job.run(&network));
-                    Ok(Completion::Job { lane, peer, checked: checked?, cost: loop_cost + cost })
+                    Ok(Completion::Job { class, peer, checked: checked?, cost: loop_cost + cost })
                 };
                 self.tasks.push(spawn_blocking_task(&self.context, run).boxed());
                 return Ok(());
             }
         };
-        self.finish_item(lane, peer, checked, transport_cost + meter.get_cost())
+        self.finish_item(class, peer, checked, transport_cost + meter.get_cost())
     }
 
     /// Runs the cheap checks that depend on the replica's state, which may have changed while `item`
@@ -181,7 +184,8 @@ impl<E: Runtime> Replica<E> {
                     self.pending.precheck_peer_payload(peer, candidate, view)
                         && view.attach_state(candidate)
                 });
-                (!candidates.is_empty()).then_some(Job::VerifyRecords(candidates))
+                let cache = self.handle.proof_cache.clone();
+                (!candidates.is_empty()).then_some(Job::VerifyRecords(candidates, cache))
             }
             Item::Response(pending, bytes) => self.create_response_job(pending, bytes),
             Item::Message(MessageKind::PendingRecords, bytes) => {
@@ -218,11 +222,7 @@ impl<E: Runtime> Replica<E> {
                     known_height,
                 })
             }
-            (Query::Groups { digest, .. } | Query::Transactions { digest, .. }, _)
-                if self.chain.get_block(digest).is_some() =>
-            {
-                None
-            }
+            (Query::Payloads { digest, .. }, _) if self.chain.get_block(digest).is_some() => None,
             // A faulty peer may have responded first, and left out the ancestors.
             (&Query::Blocks { digest, .. }, _)
                 if self.chain.find_missing_block(digest).is_none() =>
@@ -261,7 +261,7 @@ impl<E: Runtime> Replica<E> {
             // Work takes ten times as long as a pass, so workers verify it.
             if !matches!(candidate.payload, Payload::Group(_)) {
                 unverified.push(candidate);
-            } else if candidate.verify_proof(&self.epoch.network) {
+            } else if candidate.verify_proof(&self.epoch.network, &self.handle.proof_cache) {
                 self.pending.accept_peer_payload(peer, candidate, view);
             } else {
                 self.admission.ignore_gossip(&peer, &self.time);
@@ -300,10 +300,7 @@ impl<E: Runtime> Replica<E> {
             Query::Blocks { digest, above_height, known_block } => {
                 list_blocks(&self.chain, &digest, above_height, known_block)
             }
-            Query::Groups { digest, indexes } => list_groups(&self.chain, &digest, &indexes),
-            Query::Transactions { digest, indexes } => {
-                list_transactions(&self.chain, &digest, &indexes)
-            }
+            Query::Payloads { digest, indexes } => list_payloads(&self.chain, &digest, &indexes),
             Query::Mixing(request) => {
                 let input = MixerInput::Job(JobQuery { peer, id, request });
                 return Ok(self.pass_to_mixer(peer, id, kind, input));
@@ -448,11 +445,12 @@ impl<E: Runtime> Replica<E> {
                 };
                 self.repairer.receive_copy(peer, extent, length, copy);
             }
-            (_, Query::Groups { indexes, .. }, Some(QueryResponse::Groups(groups))) => {
-                self.offer_payloads(groups.into_iter().take(indexes.len()).map(Payload::Group));
-            }
-            (_, Query::Transactions { indexes, .. }, Some(QueryResponse::Transactions(list))) => {
-                self.offer_payloads(list.into_iter().take(indexes.len()).map(Payload::Transaction));
+            (_, Query::Payloads { indexes, .. }, Some(QueryResponse::Payloads(body)))
+                if body.count_records() <= MAX_BLOCK_RECORD_COUNT =>
+            {
+                let Body { submissions, groups, transactions, .. } = *body;
+                let payloads = Payload::join_lists(submissions, groups, transactions);
+                self.offer_payloads(payloads.take(indexes.len()));
             }
             _ => {}
         }

@@ -19,12 +19,15 @@ use super::{
     },
     responder::{create_summary, list_heads, read_extent, read_pages},
 };
-use crate::replica::{ReplicaHandle, consensus::candidate::Candidate};
+use crate::replica::{
+    ReplicaHandle,
+    consensus::{candidate::Candidate, proof_cache::ProofCache},
+};
 
 pub enum Job {
     DecodeProposal(Bytes),
     DecodeResponse(PendingQuery, Bytes),
-    VerifyRecords(Vec<Candidate>),
+    VerifyRecords(Vec<Candidate>, Arc<ProofCache>),
     VerifyChange(Bytes),
     /// A checkpoint at or below `finalized_view` of the latest epoch is not verified.
     VerifyEpochEnd {
@@ -87,7 +90,9 @@ impl Job {
         let result = match self {
             Self::DecodeProposal(bytes) => decode_proposal(&bytes, network),
             Self::DecodeResponse(query, bytes) => decode_response(query, &bytes, network),
-            Self::VerifyRecords(candidates) => Ok(verify_records(candidates, network)),
+            Self::VerifyRecords(candidates, cache) => {
+                Ok(verify_records(candidates, network, &cache))
+            }
             Self::VerifyChange(bytes) => verify_change(&bytes, network),
             Self::VerifyEpochEnd { bytes, finalized_view } => {
                 verify_epoch_end(&bytes, finalized_view, network)
@@ -161,9 +166,13 @@ fn preverify_change(change: Option<&Change>, network: &Network) {
     let _ = change.map(|change| change.verify(network));
 }
 
-fn verify_records(mut candidates: Vec<Candidate>, network: &Network) -> Checked {
+fn verify_records(
+    mut candidates: Vec<Candidate>,
+    network: &Network,
+    cache: &ProofCache,
+) -> Checked {
     let invalid_index =
-        candidates.iter_mut().position(|candidate| !candidate.verify_proof(network));
+        candidates.iter_mut().position(|candidate| !candidate.verify_proof(network, cache));
     candidates.truncate(invalid_index.unwrap_or(candidates.len()));
     Checked::Records { verified: candidates, has_invalid_work: invalid_index.is_some() }
 }

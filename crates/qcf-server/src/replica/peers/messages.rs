@@ -11,7 +11,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use qcf_consensus::MAX_PEER_MESSAGE_SIZE;
-use qcf_crypto::{ed25519::Signature, multisig};
+use qcf_crypto::{ed25519::Signature, multisig, work::Work};
 use qcf_protocol::{
     Block, Body, Change, Checkpoint, CompactTransition, Digest, Head, Header, Page, PageRequest,
     RecordGroup, Submission,
@@ -39,8 +39,11 @@ pub const MAX_PENDING_RECORD_COUNT: usize = 256;
 pub const MAX_PENDING_GROUP_COUNT: usize = 8;
 /// Holds a slice, which is the largest transaction.
 pub const MAX_PENDING_TRANSACTIONS_SIZE: usize = 400 << 10;
-/// The most records with work that an honest leader proposes. Every origin of any roster can have one.
-pub const MAX_COMPACT_SUBMISSION_COUNT: usize = MAX_SERVER_COUNT;
+/// The most records with work that an honest leader proposes.
+pub const MAX_COMPACT_SUBMISSION_COUNT: usize = 1024;
+/// The payloads that a [`CompactBlock`] names.
+pub const MAX_COMPACT_PAYLOAD_COUNT: usize =
+    MAX_COMPACT_SUBMISSION_COUNT + MAX_BLOCK_GROUP_COUNT + MAX_BLOCK_TRANSACTION_COUNT;
 /// A header with the roots of three periods and two archives has 357 bytes. Six extended periods
 /// add 8 archives at most, which makes 882, and the head of the revocations adds 37.
 pub const MAX_HEADER_SIZE: usize = 928;
@@ -57,9 +60,8 @@ pub enum ProposalMessage {
     Compact(Box<CompactBlock>),
 }
 
-/// A block that names its groups and transactions by key, for voters that have received them already. Its few
-/// submissions are whole, so that no server can make voters fetch one by gossiping it to the leader
-/// alone.
+/// A block that names its payloads by key, for voters that have received them already. The key of a
+/// record or a group does not cover its proof, which therefore follows it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CompactBlock {
     #[borsh(deserialize_with = "read_header")]
@@ -68,7 +70,7 @@ pub struct CompactBlock {
     #[borsh(deserialize_with = "read_change")]
     pub change: Option<Box<Change>>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_COMPACT_SUBMISSION_COUNT>")]
-    pub submissions: Vec<Submission>,
+    pub submissions: Vec<(RecordKey, Option<Work>)>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
     pub groups: Vec<(RecordKey, Signature)>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_TRANSACTION_COUNT>")]
@@ -112,10 +114,9 @@ pub enum QueryKind {
     Blocks,
     Summary,
     Pages,
-    Groups,
+    Payloads,
     Extent,
     Attestation,
-    Transactions,
     Mixing,
     Blob,
     Heads,
@@ -138,10 +139,11 @@ pub enum Query {
     Summary,
     /// One batch of a state transfer.
     Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<PageRequest>),
-    /// The groups that a voter lacks to rebuild the block `digest`.
-    Groups {
+    /// The payloads that a voter lacks to rebuild the block `digest`. The indexes count its submissions,
+    /// then its groups, and then its transactions.
+    Payloads {
         digest: Digest,
-        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
+        #[borsh(deserialize_with = "read_list::<_, _, MAX_COMPACT_PAYLOAD_COUNT>")]
         indexes: Vec<u32>,
     },
     /// The stored bytes with which the sender repairs `extent` against a head of `length` records.
@@ -151,12 +153,6 @@ pub enum Query {
     },
     /// A signature on this statement, or on the same with a higher bound.
     Attestation(Statement),
-    /// Like `Groups`.
-    Transactions {
-        digest: Digest,
-        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_TRANSACTION_COUNT>")]
-        indexes: Vec<u32>,
-    },
     /// Answered once the job is done.
     Mixing(Box<JobRequest>),
     /// The [`BLOB_PART_SIZE`] bytes from `offset` on, or as many as there are. At
@@ -177,16 +173,12 @@ pub enum QueryResponse {
     Blocks(#[borsh(deserialize_with = "read_blocks")] Vec<Arc<Block>>),
     Summary(Box<Summary>),
     Pages(#[borsh(deserialize_with = "read_list::<_, _, MAX_BATCH_PAGE_COUNT>")] Vec<Page>),
-    Groups(
-        #[borsh(deserialize_with = "read_list::<_, _, MAX_BLOCK_GROUP_COUNT>")]
-        Vec<Arc<RecordGroup>>,
-    ),
+    Payloads(#[borsh(deserialize_with = "read_payloads")] Box<Body>),
     Extent(#[borsh(deserialize_with = "read_list::<_, _, MAX_COPY_SIZE>")] Vec<u8>),
     Attestation {
         view_bound: u64,
         signature: multisig::Signature,
     },
-    Transactions(#[borsh(deserialize_with = "Transaction::read_list")] Vec<Arc<Transaction>>),
     Mixing(Box<JobResult>),
     /// `None` if the peer does not hold the blob.
     Blob(Option<Vec<u8>>),
@@ -223,10 +215,9 @@ impl Query {
             Self::Blocks { .. } => QueryKind::Blocks,
             Self::Summary => QueryKind::Summary,
             Self::Pages(_) => QueryKind::Pages,
-            Self::Groups { .. } => QueryKind::Groups,
+            Self::Payloads { .. } => QueryKind::Payloads,
             Self::Extent { .. } => QueryKind::Extent,
             Self::Attestation(_) => QueryKind::Attestation,
-            Self::Transactions { .. } => QueryKind::Transactions,
             Self::Mixing(_) => QueryKind::Mixing,
             Self::Blob { .. } => QueryKind::Blob,
             Self::Heads { .. } => QueryKind::Heads,
@@ -259,6 +250,10 @@ fn read_block(reader: &mut impl Read, max_change_size: usize) -> io::Result<Arc<
 
 fn read_proposed_block(reader: &mut impl Read) -> io::Result<Arc<Block>> {
     read_block(reader, MAX_CHANGE_SIZE)
+}
+
+fn read_payloads(reader: &mut impl Read) -> io::Result<Box<Body>> {
+    Body::read_limited(reader, 0).map(Box::new)
 }
 
 /// A block with a change is the last of its epoch, and so can only be the newest.

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::replica::{
     Tip,
-    consensus::chain::Chain,
+    consensus::{candidate::Payload, chain::Chain},
     storage::disk::{omit_damaged, read_page},
 };
 
@@ -50,22 +50,16 @@ pub fn list_blocks(
     Some(QueryResponse::Blocks(blocks.cloned().collect()))
 }
 
-pub fn list_groups(chain: &Chain, digest: &Digest, indexes: &[u32]) -> Option<QueryResponse> {
-    select_items(&chain.get_block(digest)?.body.groups, indexes).map(QueryResponse::Groups)
-}
-
-pub fn list_transactions(chain: &Chain, digest: &Digest, indexes: &[u32]) -> Option<QueryResponse> {
-    select_items(&chain.get_block(digest)?.body.transactions, indexes)
-        .map(QueryResponse::Transactions)
-}
-
-fn select_items<T: Clone>(items: &[T], indexes: &[u32]) -> Option<Vec<T>> {
+pub fn list_payloads(chain: &Chain, digest: &Digest, indexes: &[u32]) -> Option<QueryResponse> {
+    let body = &chain.get_block(digest)?.body;
     // A repeated index would make the response larger than the block.
     if !indexes.is_sorted_by(|left, right| left < right) {
         return None;
     }
     costs::record_table_accesses(indexes.len());
-    indexes.iter().map(|&index| items.get(index as usize).cloned()).collect()
+    let payloads = indexes.iter().map(|&index| Payload::from_body(body, index as usize));
+    let payloads: Vec<_> = payloads.collect::<Option<_>>()?;
+    Some(QueryResponse::Payloads(Box::new(Payload::split_list(payloads))))
 }
 
 pub fn create_summary(tip: &Tip) -> QueryResponse {

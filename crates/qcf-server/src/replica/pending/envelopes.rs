@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use qcf_protocol::{
-    LogId, Nonce, PageRequest, Rejection,
+    LogId, PageRequest, Rejection,
     mixing::{
         Acceptance, BatchId, ENVELOPE_RECORD_COUNT, EnvelopeProof, EnvelopeSubmission,
         ManifestPart, ManifestRange, MixingProof, SendTerms, StoredEnvelope, TermsRequest,
@@ -57,26 +57,6 @@ impl ReplicaHandle {
         Ok(Acceptance { checkpoint: tip.checkpoint.clone(), state: prove_mixing(&tip)?, envelopes })
     }
 
-    /// Answers the upload of a sync once two blocks in a row have taken a nonce of this server. A block takes
-    /// `submission` sooner than that, so the time of the answer does not show whether there is one.
-    pub async fn answer_upload(
-        &self,
-        submission: Option<EnvelopeSubmission>,
-    ) -> Result<Acceptance, Rejection> {
-        // It is queued before the proofs of `submission` are verified.
-        let first_commit = self.commit_nonce(Nonce(rand::random()));
-        let wait_for_blocks = async {
-            first_commit.await?;
-            self.commit_nonce(Nonce(rand::random())).await
-        };
-        // A rejection has another size than an acceptance.
-        let submit = async { self.submit_envelopes(submission?).await.ok() };
-        let (commit, acceptance) = tokio::join!(wait_for_blocks, submit);
-        let (tip, _) = commit?;
-        let (checkpoint, state) = (tip.checkpoint.clone(), prove_mixing(&tip)?);
-        Ok(acceptance.unwrap_or(Acceptance { checkpoint, state, envelopes: Vec::new() }))
-    }
-
     /// Reads one record for each bit of the log's length, twice.
     pub fn find_manifests(
         &self,
@@ -110,7 +90,10 @@ impl ReplicaHandle {
         let mut candidate = Box::new(Candidate::new(transaction));
         if let Ok(context) = context {
             candidate.attach_context(context);
-            candidate.verify_proof(&tip.network).then_some(()).ok_or(Rejection::Invalid)?;
+            candidate
+                .verify_proof(&tip.network, &self.proof_cache)
+                .then_some(())
+                .ok_or(Rejection::Invalid)?;
         }
         let (reply, receiver) = oneshot::channel();
         self.send_command(Command::Submit(candidate, reply))?;
@@ -139,6 +122,6 @@ impl ReplicaHandle {
     }
 }
 
-fn prove_mixing(tip: &Tip) -> Result<MixingProof, Rejection> {
+pub(super) fn prove_mixing(tip: &Tip) -> Result<MixingProof, Rejection> {
     tip.ledger.mixing_proof.as_deref().cloned().ok_or(Rejection::Unavailable)
 }

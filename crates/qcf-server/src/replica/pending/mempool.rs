@@ -24,8 +24,8 @@ use crate::replica::{
 };
 
 /// How many records with work a block takes of one origin, in base quotas. With 27 origins of 40, that is
-/// 700 a second at the default block interval, and a registration has two.
-pub const WORK_QUOTA_FACTOR: usize = 4;
+/// 430 registrations a second even at two blocks a second, since a registration has two.
+pub const WORK_QUOTA_FACTOR: usize = 16;
 /// This server's queue of records with work holds its quota of this many blocks, which is most of
 /// the time that a request waits for its receipt.
 const WORK_QUEUE_BLOCK_COUNT: usize = 24;

@@ -1,6 +1,8 @@
 //! The payloads, nonces and change that wait for a block, with the rules by which they enter and
 //! leave.
 
+use std::collections::BTreeMap;
+
 use qcf_consensus::PeerKey;
 use qcf_protocol::{
     Change, Rejection, VerifyError,
@@ -12,7 +14,7 @@ use super::{
     mempool::{Entry, Mempool, Outcome, OutcomeReply, QueueKind, TransactionKind},
     nonces::NoncePool,
 };
-use crate::ledger::{Executed, ProofContext, to_record_key};
+use crate::ledger::{Executed, ProofContext, RecordKey, to_record_key};
 use crate::replica::{
     consensus::{
         candidate::{Candidate, Payload},
@@ -24,6 +26,9 @@ use crate::replica::{
 
 /// A record that a client repeats after this long is sent to the peers again.
 const RESEND_AGE: RoundTrips = RoundTrips(10.0);
+/// A client's copy of what a peer has just gossiped is gossiped only after this long. A block has usually
+/// taken it by then, unless that peer is faulty and has sent it to few servers.
+const COPY_DELAY: RoundTrips = RoundTrips(5.0);
 /// A younger entry is probably in an uncommitted block, so it is not examined for eviction.
 const MIN_EVICTION_AGE: RoundTrips = RoundTrips(6.0);
 /// The least time between two broadcasts of clients' changes. Anyone can repeat a valid change, and
@@ -35,6 +40,8 @@ pub struct PendingPool {
     /// The proofs of every entry are valid in the latest epoch.
     pub mempool: Mempool,
     pub nonces: NoncePool,
+    /// When each entry that waits for [`COPY_DELAY`] joins this server's own queue.
+    deferred_due_ms: BTreeMap<RecordKey, u64>,
     /// Verified, and leads to the next epoch.
     change: Option<Box<Change>>,
     /// Whether a client has submitted a change since the last broadcast.
@@ -55,6 +62,7 @@ impl PendingPool {
         Self {
             mempool: Mempool::new(epoch.get_server_count()),
             nonces: NoncePool::default(),
+            deferred_due_ms: BTreeMap::new(),
             change: None,
             is_change_unsent: false,
             next_change_broadcast_ms: 0,
@@ -180,27 +188,39 @@ impl PendingPool {
         self.nonces.remove_abandoned(view.time.subtract(MAX_NONCE_ROOT_AGE));
     }
 
+    pub fn enqueue_deferred_payloads(&mut self, time: &Time) {
+        for (key, _) in self.deferred_due_ms.extract_if(.., |_, due_ms| *due_ms <= time.now_ms) {
+            self.mempool.enqueue_entry(&key, None, time.now_ms);
+        }
+    }
+
     fn admit_client_payload(
         &mut self,
         candidate: Candidate,
         view: ChainView,
     ) -> Result<(), Rejection> {
-        let entry = self.mempool.get_entry(&candidate.get_key());
-        if entry.is_some_and(|entry| {
-            entry.is_own() && entry.arrival_ms > view.time.subtract(RESEND_AGE)
-        }) {
+        let (key, oldest_ms) = (candidate.get_key(), view.time.subtract(RESEND_AGE));
+        let recent_entry = self.mempool.get_entry(&key).filter(|it| it.arrival_ms > oldest_ms);
+        if recent_entry.is_some_and(Entry::is_own) {
             return Ok(());
         }
         // A record that waited here to become valid would look like a backlog to the relays.
         view.check_payload(&candidate.payload, 0)?;
+        // So would many requests that wait for one deferred payload, so the second ends the delay.
+        if recent_entry.is_some() && !self.deferred_due_ms.contains_key(&key) {
+            self.deferred_due_ms.insert(key, view.time.add(COPY_DELAY));
+            return Ok(());
+        }
         // The proof was verified under the tip, which may be of the epoch before.
         if !candidate.is_verified(&view.epoch.network) {
             return Err(Rejection::Unavailable);
         }
-        self.mempool
-            .insert(candidate, None, view.time.now_ms)
-            .then_some(())
-            .ok_or(Rejection::Overloaded)
+        if !self.mempool.insert(candidate, None, view.time.now_ms) {
+            return Err(Rejection::Overloaded);
+        }
+        // A rejected copy leaves the deferral, since an earlier request waits for that gossip.
+        self.deferred_due_ms.remove(&key);
+        Ok(())
     }
 }
 
@@ -321,7 +341,7 @@ mod tests {
         pool.remove_committed_payloads(&executed, fixture.get_view());
     }
 
-    /// journal/bug-sync-2.md
+    /// journal/bugs/fixed/client/sync-2.md
     #[test]
     fn every_copy_of_a_repeated_request_gets_the_position_of_its_payload() {
         let (mut fixture, mut pool) = create_pool(4);
@@ -332,6 +352,77 @@ mod tests {
         for mut outcome in outcomes {
             assert_eq!(outcome.try_recv(), Ok(Ok((1, vec![0]))));
         }
+    }
+
+    #[test]
+    fn a_copy_of_what_a_peer_has_gossiped_is_gossiped_only_if_no_block_takes_it() {
+        let (mut fixture, mut pool) = create_pool(4);
+        let submissions = fixture.create_submissions(2);
+        let mut outcomes = Vec::new();
+        for submission in &submissions {
+            let (peer, candidate) =
+                (fixture.get_key(1), fixture.verify_payload(submission.clone()));
+            pool.accept_peer_payload(peer, candidate, fixture.get_view());
+            outcomes.push(submit_payload(&mut pool, &fixture, submission.clone()));
+        }
+        let body = Body { submissions: submissions[..1].to_vec(), ..Body::default() };
+        fixture.advance_time(499);
+        pool.enqueue_deferred_payloads(&fixture.time);
+        assert_eq!(pool.mempool.list_own_entries(0).count(), 0);
+        commit_body(&mut pool, &mut fixture, body);
+        assert_eq!(outcomes[0].try_recv(), Ok(Ok((1, vec![0]))));
+        // The gossip of a further peer does not restart the delay.
+        let candidate = fixture.verify_payload(submissions[1].clone());
+        pool.accept_peer_payload(fixture.get_key(2), candidate, fixture.get_view());
+        fixture.advance_time(1);
+        pool.enqueue_deferred_payloads(&fixture.time);
+        let own_payloads = pool.mempool.list_own_entries(0).map(|it| it.candidate.payload.clone());
+        assert_eq!(Vec::from_iter(own_payloads), [submissions[1].clone().into()]);
+    }
+
+    /// journal/bugs/fixed/server/copy-1.md
+    #[test]
+    fn a_repeated_copy_of_what_a_peer_has_gossiped_is_gossiped_at_once() {
+        let (mut fixture, mut pool) = create_pool(4);
+        let submission = fixture.create_submissions(1).remove(0);
+        let candidate = fixture.verify_payload(submission.clone());
+        pool.accept_peer_payload(fixture.get_key(1), candidate, fixture.get_view());
+        for expected_count in [0, 1] {
+            let mut outcome = submit_payload(&mut pool, &fixture, submission.clone());
+            assert_eq!(outcome.try_recv(), Err(TryRecvError::Empty));
+            assert_eq!(pool.mempool.list_own_entries(0).count(), expected_count);
+        }
+    }
+
+    /// journal/bugs/fixed/server/copy-2.md
+    #[test]
+    fn a_rejected_second_copy_does_not_cancel_the_gossip_of_the_first() {
+        let (mut fixture, mut pool) = create_pool(4);
+        let submission = fixture.create_submissions(1).remove(0);
+        let candidate = fixture.verify_payload(submission.clone());
+        pool.accept_peer_payload(fixture.get_key(1), candidate, fixture.get_view());
+        let mut first_outcome = submit_payload(&mut pool, &fixture, submission.clone());
+        let (reply, mut second_outcome) = oneshot::channel();
+        pool.accept_client_payload(Candidate::new(submission), reply, fixture.get_view());
+        assert_eq!(second_outcome.try_recv(), Ok(Err(Rejection::Unavailable)));
+        fixture.advance_time(500);
+        pool.enqueue_deferred_payloads(&fixture.time);
+        assert_eq!(pool.mempool.list_own_entries(0).count(), 1);
+        assert_eq!(first_outcome.try_recv(), Err(TryRecvError::Empty));
+    }
+
+    /// journal/bugs/fixed/server/copy-1.md
+    #[test]
+    fn a_copy_of_a_record_that_a_peer_has_gossiped_before_its_slot_is_refused() {
+        let (mut fixture, mut pool) = create_pool(4);
+        fixture.time.wall_ms = START_MS + 10_000;
+        let submission = fixture.create_submissions(1).remove(0);
+        let candidate = fixture.verify_payload(submission.clone());
+        fixture.time.wall_ms -= MAX_CLOCK_LEAD_MS;
+        pool.accept_peer_payload(fixture.get_key(1), candidate, fixture.get_view());
+        assert_eq!(pool.mempool.count_records(), 1);
+        let mut outcome = submit_payload(&mut pool, &fixture, submission);
+        assert_eq!(outcome.try_recv(), Ok(Err(Rejection::Unavailable)));
     }
 
     #[test]
@@ -393,12 +484,12 @@ mod tests {
             .for_each(|_| assert_eq!(submit_group(0), Err(TryRecvError::Empty)));
         assert_eq!(submit_group(0), Ok(Err(Rejection::Overloaded)));
         assert_eq!(submit_group(1), Err(TryRecvError::Empty));
-        let submissions = fixture.create_submissions(200).into_iter();
+        let submissions = fixture.create_submissions(400).into_iter();
         let outcomes = submissions
             .map(|submission| submit_payload(&mut pool, &fixture, submission).try_recv());
         assert_eq!(
             outcomes.filter(|outcome| *outcome != Ok(Err(Rejection::Overloaded))).count(),
-            96
+            384
         );
     }
 

@@ -24,7 +24,7 @@ impl ReplicaHandle {
     }
 
     /// Returns the receipts of `group` once each of its records is committed, now or earlier. No request leads
-    /// here: groups are the simulation's bulk load. See `journal/upgrade-to-server-mixing.md`.
+    /// here: groups are the simulation's bulk load. See `journal/decisions/upgrade-to-server-mixing.md`.
     pub async fn submit_group(&self, group: RecordGroup) -> Result<GroupReceipts, Rejection> {
         self.submit_payload(Arc::new(group).into()).await
     }
@@ -53,6 +53,9 @@ impl ReplicaHandle {
         if !candidate.attach_beacon(&tip.network, &tip.ledger) {
             return Err(Rejection::Unavailable);
         }
-        candidate.verify_proof(&tip.network).then_some(candidate).ok_or(Rejection::Invalid)
+        candidate
+            .verify_proof(&tip.network, &self.proof_cache)
+            .then_some(candidate)
+            .ok_or(Rejection::Invalid)
     }
 }

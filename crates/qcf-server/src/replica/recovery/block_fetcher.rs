@@ -16,8 +16,8 @@ use crate::replica::{
 const RETRY_PEER_COUNT: usize = 3;
 /// A block often arrives just after the vote that names it, so it is fetched only after this long.
 const FETCH_DELAY: RoundTrips = RoundTrips(0.15);
-/// While a proposer may still supply the missing groups, nobody is asked for the whole block.
-const GROUPS_TIMEOUT: RoundTrips = RoundTrips(1.25);
+/// While a proposer may still supply the missing payloads, nobody is asked for the whole block.
+const PAYLOADS_TIMEOUT: RoundTrips = RoundTrips(1.25);
 const RETRY_INTERVAL: RoundTrips = RoundTrips(2.0);
 
 #[derive(Default)]
@@ -29,9 +29,9 @@ pub struct BlockFetcher {
 #[derive(Clone, Copy, Debug)]
 pub enum Holders<'a> {
     Unknown,
-    /// The leader that proposes it now. It is asked only for the groups that are missing.
+    /// The leader that proposes it now. It is asked only for the payloads that are missing.
     Proposer(PeerKey),
-    /// Each is asked for the whole block: a faulty proposer may have listed wrong groups.
+    /// Each is asked for the whole block: a faulty proposer may have listed wrong payloads.
     Voters(&'a [PeerKey]),
 }
 
@@ -42,8 +42,8 @@ struct Fetch {
     holders: Vec<(PeerKey, bool)>,
     has_sent_query: bool,
     due_ms: u64,
-    /// The end of the wait for the proposer's groups.
-    groups_deadline_ms: u64,
+    /// The end of the wait for the proposer's payloads.
+    payloads_deadline_ms: u64,
     /// When the block was last requested.
     request_ms: u64,
 }
@@ -66,7 +66,7 @@ impl BlockFetcher {
         for &holder in holders {
             if fetch.holders.iter().all(|&(known, _)| known != holder) {
                 fetch.holders.push((holder, false));
-                fetch.due_ms = fetch.due_ms.min(due_ms).max(fetch.groups_deadline_ms);
+                fetch.due_ms = fetch.due_ms.min(due_ms).max(fetch.payloads_deadline_ms);
             }
         }
     }
@@ -100,10 +100,10 @@ impl BlockFetcher {
             {
                 queries.push((proposer, query));
                 fetch.holders.iter_mut().for_each(|(key, is_asked)| *is_asked |= *key == proposer);
-                fetch.groups_deadline_ms = time.add(GROUPS_TIMEOUT);
+                fetch.payloads_deadline_ms = time.add(PAYLOADS_TIMEOUT);
                 let has_other_holder = fetch.holders.iter().any(|(_, is_asked)| !is_asked);
                 fetch.due_ms =
-                    time.add(if has_other_holder { GROUPS_TIMEOUT } else { RETRY_INTERVAL });
+                    time.add(if has_other_holder { PAYLOADS_TIMEOUT } else { RETRY_INTERVAL });
                 continue;
             }
             fetch.due_ms = time.add(RETRY_INTERVAL);
@@ -176,11 +176,11 @@ mod tests {
     }
 
     #[test]
-    fn the_proposer_is_asked_for_the_missing_groups_and_again_with_others_for_the_block() {
+    fn the_proposer_is_asked_for_the_missing_payloads_and_again_with_others_for_the_block() {
         let mut scenario = Scenario::new();
         let (proposer, digest) = (scenario.fixture.get_key(1), scenario.executed.ledger.digest);
         assert_eq!(scenario.request_block(Holders::Proposer(proposer), 14), []);
-        let expected = [(proposer, Query::Groups { digest, indexes: vec![0] })];
+        let expected = [(proposer, Query::Payloads { digest, indexes: vec![0] })];
         assert_eq!(scenario.request_block(Holders::Proposer(proposer), 1), expected);
         assert_eq!(scenario.request_block(Holders::Proposer(proposer), 199), []);
         let retries = scenario.request_block(Holders::Proposer(proposer), 1);

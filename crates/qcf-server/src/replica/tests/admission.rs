@@ -12,13 +12,13 @@ use qcf_protocol::{
 
 use super::Harness;
 use crate::replica::{
-    Lane,
+    WorkClass,
     consensus::{assembler::LOOKAHEAD_VIEW_COUNT, voter::PROOF_CHECK_SIZE},
     peers::{
         admission::{Admission, Item},
         costs,
         messages::*,
-        responder::list_groups,
+        responder::list_payloads,
     },
     testing::{Fixture, INVALID_WORK},
     time::to_ms,
@@ -216,13 +216,11 @@ fn invalid_work_ends_the_verification_and_the_gossip_of_its_sender_but_not_its_v
         let mut submissions = harness.fixture.create_submissions(100);
         submissions[2].work = Some(INVALID_WORK);
         let cost = harness.receive_message(1, Channel::Pending, encode_records(submissions)).await;
-        // The lane's other worker verifies one job meanwhile, or two if its first ends sooner.
+        // The work class's other worker verifies one job meanwhile, or two if its first ends sooner.
         let expected_count = harness.replica.pending.mempool.count_records();
         assert!([2 + PROOF_CHECK_SIZE, 2 + 2 * PROOF_CHECK_SIZE].contains(&expected_count));
-        assert_eq!(
-            cost.on_workers.as_micros(),
-            expected_count as u128 * Work::VERIFICATION_COST.as_micros()
-        );
+        let work_cost = Work::VERIFICATION_COST * expected_count as u32;
+        assert!((work_cost..work_cost + ADMISSION_COST).contains(&cost.on_workers), "{cost:?}");
         let change = encode_costly_change(&harness.fixture);
         assert_eq!(
             harness.receive_message(1, Channel::Pending, change).await.get_total(),
@@ -236,7 +234,7 @@ fn invalid_work_ends_the_verification_and_the_gossip_of_its_sender_but_not_its_v
 fn a_flood_stops_at_its_senders_budget_and_leaves_that_of_another_peer() {
     Harness::run(Fixture::new(4), async |harness| {
         let (change, limits) =
-            (encode_costly_change(&harness.fixture), Lane::GossipChecks.get_limits());
+            (encode_costly_change(&harness.fixture), WorkClass::GossipChecks.get_limits());
         let single_cost =
             harness.receive_message(1, Channel::Pending, change.clone()).await.get_total();
         let mut flood_cost = single_cost;
@@ -269,6 +267,29 @@ fn a_forged_pass_ends_the_gossip_of_its_sender() {
     });
 }
 
+#[test]
+fn work_that_a_client_repeats_or_that_a_peer_has_gossiped_is_verified_once() {
+    Harness::run(Fixture::new(4), async |harness| {
+        let executed = harness.fixture.build_branch(1).remove(0);
+        harness.commit_block(&executed).await;
+        harness.replica.status_sender.send_modify(|status| status.is_serving = true);
+        let submissions = harness.fixture.create_submissions(2);
+        let message =
+            PendingMessage { submissions: submissions[..1].to_vec(), ..Default::default() };
+        harness.receive_message(1, Channel::Pending, encode_message(&message)).await;
+        let is_verified = |submission: &Submission| {
+            let submit = harness.replica.handle.submit_record(submission.clone());
+            let (result, cost) =
+                qcf_crypto::meter::measure(|| futures::FutureExt::now_or_never(submit));
+            (result.map(|it| it.map(drop)), cost >= Work::VERIFICATION_COST)
+        };
+        let results = [0, 1, 1].map(|index| is_verified(&submissions[index]));
+        assert_eq!(results, [(None, false), (None, true), (None, false)]);
+        let unpaid = Submission { work: Some(INVALID_WORK), ..submissions[0].clone() };
+        assert_eq!(is_verified(&unpaid).0, Some(Err(qcf_protocol::Rejection::Invalid)));
+    });
+}
+
 /// No cost is refunded, so the fixed budgets must cover what blocks take of an honest server.
 #[test]
 fn the_quota_of_a_server_costs_less_than_its_part_of_the_gossip_budget() {
@@ -281,7 +302,7 @@ fn the_quota_of_a_server_costs_less_than_its_part_of_the_gossip_budget() {
             harness.receive_message(1, Channel::Pending, bytes).await.get_total() + transport_cost;
         assert!(!harness.replica.pending.is_empty());
         assert!(
-            cost * BLOCK_COUNT_PER_S < Lane::Gossip.get_limits().cpu_time_per_s / 40,
+            cost * BLOCK_COUNT_PER_S < WorkClass::Gossip.get_limits().cpu_time_per_s / 40,
             "{cost:?}"
         );
     });
@@ -294,7 +315,7 @@ fn a_query_that_repeats_the_index_of_a_group_is_refused() {
     let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
     fixture.chain.insert_executed(executed.clone());
     let is_answered = |indexes: [u32; 2]| {
-        list_groups(&fixture.chain, &executed.ledger.digest, &indexes).is_some()
+        list_payloads(&fixture.chain, &executed.ledger.digest, &indexes).is_some()
     };
     assert_eq!([[0, 2], [0, 0], [0, 3]].map(is_answered), [true, false, false]);
 }
@@ -355,7 +376,7 @@ fn a_peer_is_blocked_when_it_sends_useless_bytes_faster_than_an_honest_one_can()
                 (3, Channel::Pending, &gossip, 4),
             ] {
                 let sender = harness.fixture.get_key(peer);
-                // No lane is served, so the gossip overflows its queue.
+                // No work class is served, so the gossip overflows its queue.
                 (0..count).for_each(|_| {
                     harness.replica.admit_message(Inbound { channel, sender, bytes: bytes.clone() })
                 });
@@ -365,10 +386,10 @@ fn a_peer_is_blocked_when_it_sends_useless_bytes_faster_than_an_honest_one_can()
     });
 }
 
-/// Returns the milliseconds of `lane` that `peer_count` peers get together, in 4 s for each of
+/// Returns the milliseconds of `class` that `peer_count` peers get together, in 4 s for each of
 /// `failed_view_counts`.
-fn measure_lane<const N: usize>(
-    lane: Lane,
+fn measure_class<const N: usize>(
+    class: WorkClass,
     peer_count: ServerIndex,
     failed_view_counts: [u64; N],
 ) -> [u64; N] {
@@ -380,10 +401,12 @@ fn measure_lane<const N: usize>(
             fixture.advance_time(10);
             admission.adjust_rates(failed_view_count, &fixture.time);
             for peer in (1..=peer_count).flat_map(|index| [fixture.get_key(index); 8]) {
-                admission.get_lane(lane).push_item(peer, Item::Records(Vec::new()), 0);
+                admission.get_work_queue(class).push_item(peer, Item::Records(Vec::new()), 0);
             }
-            while let Some((peer, _)) = admission.get_lane(lane).start_item(fixture.time.now_ms) {
-                admission.finish_item(lane, peer, Duration::from_millis(1), &fixture.time);
+            while let Some((peer, _)) =
+                admission.get_work_queue(class).start_item(fixture.time.now_ms)
+            {
+                admission.finish_item(class, peer, Duration::from_millis(1), &fixture.time);
                 served_ms += 1;
             }
         }
@@ -395,7 +418,7 @@ fn measure_lane<const N: usize>(
 fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
     for (peer_count, expected_ms) in [(1, 533), (20, 800)] {
         let [_with_burst, usual_ms, shedding_ms, _, recovered_ms] =
-            measure_lane(Lane::Reads, peer_count, [0, 2, 3, 3, 3]);
+            measure_class(WorkClass::Reads, peer_count, [0, 2, 3, 3, 3]);
         assert!(usual_ms.abs_diff(expected_ms) <= 1, "{usual_ms}");
         assert!(recovered_ms.abs_diff(expected_ms) <= 1, "{recovered_ms}");
         assert!(shedding_ms.abs_diff(expected_ms / 4) <= u64::from(peer_count), "{shedding_ms}");
@@ -405,16 +428,16 @@ fn the_rates_fall_while_views_keep_failing_and_recover_when_no_view_ends() {
 /// While views fail, no block makes a read fresh, so every read waits for an attestation.
 #[test]
 fn failing_views_slow_neither_attestations_nor_gossip() {
-    for lane in [Lane::Attestations, Lane::Gossip] {
-        let [_with_burst, usual_ms, shedding_ms] = measure_lane(lane, 1, [0, 2, 3]);
-        assert_eq!(shedding_ms, usual_ms, "{lane:?}");
+    for class in [WorkClass::Attestations, WorkClass::Gossip] {
+        let [_with_burst, usual_ms, shedding_ms] = measure_class(class, 1, [0, 2, 3]);
+        assert_eq!(shedding_ms, usual_ms, "{class:?}");
     }
 }
 
 #[test]
 fn one_peer_gets_as_much_time_for_reads_as_thirteen_together() {
     for peer_count in [1, 2, 13] {
-        let [_with_burst, served_ms] = measure_lane(Lane::Reads, peer_count, [0, 0]);
+        let [_with_burst, served_ms] = measure_class(WorkClass::Reads, peer_count, [0, 0]);
         assert!((520..=540).contains(&served_ms), "{served_ms} ms for {peer_count} peers");
     }
 }

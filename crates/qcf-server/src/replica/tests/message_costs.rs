@@ -1,4 +1,4 @@
-//! Checks the tables of `docs/peer-messages.md` against the code: every kind of message has a row,
+//! Checks the tables of `docs/reference/peer-messages.md` against the code: every kind of message has a row,
 //! and the costliest message that a peer can build of that kind costs what the row says.
 
 use std::{
@@ -18,11 +18,11 @@ use qcf_protocol::{
     change::readiness::{MemberState, Readiness},
     codec,
     constants::{
-        MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_GROUP_RECORD_COUNT,
-        MAX_MAILBOX_BITS,
+        MAX_BLOCK_RECORD_COUNT, MAX_CHANGE_SIZE, MAX_GROUP_RECORD_COUNT, MAX_MAILBOX_BITS,
     },
     mixing::{
-        BatchId, Envelope, EnvelopeSubmission, HopId, MAX_BLOCK_TRANSACTION_COUNT, Transaction,
+        BatchId, Envelope, EnvelopeSubmission, HopId, MAX_BLOCK_TRANSACTION_COUNT,
+        MAX_BLOCK_TRANSACTIONS_SIZE, Transaction,
     },
 };
 use qcf_store::{ExtentId, MAX_COPY_SIZE};
@@ -32,12 +32,12 @@ use super::{Cost, Harness};
 use crate::{
     ledger::Executed,
     replica::{
-        Lane, MessageKind, consensus::assembler::create_compact_block, mixing::MixerInput,
+        MessageKind, WorkClass, consensus::assembler::create_compact_block, mixing::MixerInput,
         peers::messages::*, testing::Fixture,
     },
 };
 
-const DOCUMENT: &str = include_str!("../../../../../docs/peer-messages.md");
+const DOCUMENT: &str = include_str!("../../../../../docs/reference/peer-messages.md");
 const SERVER_COUNT: usize = 40;
 /// The log that the committed blocks fill.
 const LOG: LogId = LogId { period: 2, mailbox: 0 };
@@ -68,8 +68,8 @@ fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
         let mut errors = Vec::new();
         for (name, kind) in list_message_kinds() {
             let Some(cost) = scenario.measure_worst_message(kind).await else { continue };
-            let lane = kind.get_lane().map(|lane| format!("`{lane:?}`"));
-            let expected = [kind.get_size_limit().div_ceil(1024).to_string(), lane.unwrap()];
+            let class = kind.get_work_class().map(|class| format!("`{class:?}`"));
+            let expected = [kind.get_size_limit().div_ceil(1024).to_string(), class.unwrap()];
             let row = find_row(&name);
             let is_listed = row.get(..2) == Some(&expected)
                 && is_tight_bound(&row[2], cost.on_loop)
@@ -82,10 +82,25 @@ fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
     });
 }
 
+/// An expected failure: see journal/bugs/open/server/decode-1.md.
 #[test]
-fn each_lane_has_the_limits_that_the_documentation_lists() {
-    for lane in Lane::ALL {
-        let limits = lane.get_limits();
+#[should_panic(expected = "the event loop has decoded addresses")]
+fn gossiped_transactions_cost_at_most_what_the_documentation_lists() {
+    Harness::run(Fixture::new(SERVER_COUNT), async |harness| {
+        let transactions =
+            create_costly_transactions(&harness.fixture, MAX_PENDING_TRANSACTIONS_SIZE);
+        let bytes = encode_message(&PendingMessage { transactions, ..Default::default() });
+        let cost = harness.receive_message(1, Channel::Pending, bytes).await.on_loop;
+        println!("{cost:?}");
+        let listed = Duration::from_millis(find_row("PendingRecords")[2].parse().unwrap());
+        assert!(cost <= listed, "the event loop has decoded addresses for {cost:?}");
+    });
+}
+
+#[test]
+fn each_class_has_the_limits_that_the_documentation_lists() {
+    for class in WorkClass::ALL {
+        let limits = class.get_limits();
         let format_ms = |duration: Duration| (duration.as_secs_f64() * 1000.0).to_string();
         let [rate, burst] = limits.burst.map_or(["none".into(), "none".into()], |burst| {
             [format_ms(limits.cpu_time_per_s), format_ms(burst)]
@@ -97,14 +112,15 @@ fn each_lane_has_the_limits_that_the_documentation_lists() {
             limits.max_item_count.to_string(),
             (limits.max_size / 1024).to_string(),
         ];
-        assert_eq!(find_row(&format!("{lane:?}")), expected, "{lane:?}");
+        assert_eq!(find_row(&format!("{class:?}")), expected, "{class:?}");
     }
 }
 
 #[test]
-fn the_largest_message_of_each_kind_fits_its_lane() {
+fn the_largest_message_of_each_kind_fits_its_class() {
     for (name, kind) in list_message_kinds() {
-        let max_size = kind.get_lane().map_or(usize::MAX, |lane| lane.get_limits().max_size);
+        let max_size =
+            kind.get_work_class().map_or(usize::MAX, |class| class.get_limits().max_size);
         assert!(kind.get_size_limit() <= max_size, "{name}");
     }
 }
@@ -144,6 +160,14 @@ fn create_largest_transactions() -> Vec<Arc<Transaction>> {
         |beacon_number| EnvelopeSubmission { beacon_number, envelopes: vec![envelope.clone(); 3] };
     let submissions = (0..MAX_BLOCK_TRANSACTION_COUNT as u32).map(create_submission);
     submissions.map(|submission| Arc::new(Transaction::Envelopes(submission))).collect()
+}
+
+/// Returns requests for handovers, whose addresses nearly fill `size` bytes.
+fn create_costly_transactions(fixture: &Fixture, size: usize) -> Vec<Arc<Transaction>> {
+    let parameters = create_costly_parameters(fixture, MAX_CHANGE_SIZE - 3000);
+    let create_change = |index| fixture.create_change(parameters.clone(), Some(u64::MAX - index));
+    let changes = (0..(size / MAX_CHANGE_SIZE) as u64).map(create_change);
+    changes.map(|change| Arc::new(Transaction::Handover(change))).collect()
 }
 
 /// Finds the kinds by trying the tag bytes, so that a new one cannot be left out.
@@ -382,17 +406,6 @@ impl Scenario<'_> {
                 slice_index: 0,
             })),
             QueryKind::Blob => Query::Blob { digest, offset: 0 },
-            QueryKind::Transactions => {
-                let body = Body { transactions: create_largest_transactions(), ..Body::default() };
-                let indexes = (0..body.transactions.len() as u32).collect();
-                let header = Header {
-                    body_digest: body.compute_digest(),
-                    ..self.committed.block.header.clone()
-                };
-                let digest =
-                    self.harness.replica.chain.insert_block(Block { header, body }.into()).unwrap();
-                Query::Transactions { digest, indexes }
-            }
             QueryKind::Summary => Query::Summary,
             QueryKind::Heads => Query::Heads { root: self.committed.block.header.period_roots[2] },
             QueryKind::Extent => {
@@ -407,16 +420,20 @@ impl Scenario<'_> {
                 };
                 Query::Pages((0..MAX_BATCH_PAGE_COUNT as u64).map(create_request).collect())
             }
-            QueryKind::Groups => {
-                let body =
-                    Body { groups: self.create_groups(MAX_BLOCK_RECORD_COUNT), ..Body::default() };
+            QueryKind::Payloads => {
+                let body = Body {
+                    groups: self.create_groups(MAX_BLOCK_RECORD_COUNT),
+                    transactions: create_largest_transactions(),
+                    ..Body::default()
+                };
+                let indexes = (0..(body.groups.len() + body.transactions.len()) as u32).collect();
                 let header = Header {
                     body_digest: body.compute_digest(),
                     ..self.committed.block.header.clone()
                 };
                 let digest =
                     self.harness.replica.chain.insert_block(Block { header, body }.into()).unwrap();
-                Query::Groups { digest, indexes: (0..MAX_BLOCK_GROUP_COUNT as u32).collect() }
+                Query::Payloads { digest, indexes }
             }
         }
     }
@@ -477,13 +494,6 @@ impl Scenario<'_> {
                 ))),
             ),
             QueryKind::Blob => (query, QueryResponse::Blob(Some(vec![0; BLOB_PART_SIZE]))),
-            QueryKind::Transactions => {
-                let indexes = (0..MAX_BLOCK_TRANSACTION_COUNT as u32).collect();
-                (
-                    Query::Transactions { digest: Digest([1; 32]), indexes },
-                    QueryResponse::Transactions(create_largest_transactions()),
-                )
-            }
             QueryKind::Extent => (query, QueryResponse::Extent(vec![0; MAX_COPY_SIZE])),
             QueryKind::Heads => {
                 let root = self.committed.block.header.period_roots[2];
@@ -498,8 +508,15 @@ impl Scenario<'_> {
                 let page = Page { proof: vec![Digest([0; 32]); 80], records };
                 (query, QueryResponse::Pages(vec![page; MAX_BATCH_PAGE_COUNT]))
             }
-            QueryKind::Groups => {
-                let executed = self.build_invalid_block(false);
+            QueryKind::Payloads => {
+                let mut executed = self.build_invalid_block(false);
+                let Block { header, body } = Arc::make_mut(&mut executed.block);
+                // Envelopes would count as records, of which the groups have the most.
+                body.transactions =
+                    create_costly_transactions(&self.harness.fixture, MAX_BLOCK_TRANSACTIONS_SIZE);
+                header.body_digest = body.compute_digest();
+                let keys = body.transactions.iter().map(|it| to_record_key(&it.compute_id()));
+                executed.payload_keys.extend(keys);
                 let (replica, header) = (&mut self.harness.replica, &executed.block.header);
                 replica.assembler.claim_view(header.view);
                 replica.assembler.insert_proposal(
@@ -509,7 +526,7 @@ impl Scenario<'_> {
                 let digest = header.compute_digest();
                 (
                     replica.assembler.request_missing_payloads(digest).unwrap(),
-                    QueryResponse::Groups(executed.block.body.groups.clone()),
+                    QueryResponse::Payloads(Box::new(executed.block.body.clone())),
                 )
             }
         }

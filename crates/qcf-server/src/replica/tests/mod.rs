@@ -106,7 +106,7 @@ impl Harness {
         self.receive_messages(self.fixture.get_key(peer), channel, vec![bytes]).await
     }
 
-    /// Admits `messages`, and runs the lanes and the voter until they have nothing left to do.
+    /// Admits `messages`, and runs the work classes and the voter until they have nothing left to do.
     async fn receive_messages(
         &mut self,
         sender: PeerKey,
@@ -122,7 +122,7 @@ impl Harness {
         });
         loop {
             let meter = Meter::start();
-            while replica.serve_lanes().unwrap() {}
+            while replica.serve_work_queues().unwrap() {}
             replica.poll_voter();
             on_loop += meter.get_cost();
             if replica.tasks.len() == idle_task_count {

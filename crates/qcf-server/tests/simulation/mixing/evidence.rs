@@ -168,6 +168,12 @@ pub fn check_evidence(cluster: &Cluster, fault: (ServerIndex, ProofKind)) {
         verify_evidence(&cluster.keys.network, bytes).map(|verdict| (verdict.server, verdict.kind))
     };
     assert_eq!(verify(&file).unwrap(), fault);
+    // The seeds of `fuzz/fuzz_targets/evidence.rs`.
+    if let Some(directory) = std::env::var_os("QCF_EVIDENCE_CORPUS") {
+        let seed = [cluster.keys.network.to_toml().as_bytes(), &[0], &file].concat();
+        let name = format!("seed-{}", qcf_protocol::merkle::hash_leaf(&seed));
+        std::fs::write(std::path::Path::new(&directory).join(name), seed).unwrap();
+    }
     for offset in (0..file.len()).step_by(file.len() / 40) {
         let mut damaged = file.clone();
         damaged[offset] ^= 1;

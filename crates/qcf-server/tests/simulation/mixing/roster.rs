@@ -1,6 +1,6 @@
 //! Changes of the roster while batches are unfinished and senders use the announced keys.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use qcf_consensus::Channel;
 use qcf_protocol::mixing::{DkgStep, Statement, Transaction, get_threshold};
@@ -208,6 +208,78 @@ fn a_handover_that_is_withdrawn_or_superseded_leaves_the_keys_with_the_current_r
             cluster.wait_for_deliveries(60_000).await;
         });
     }
+}
+
+/// Server 0 is stopped or cut off during a batch or a DKG, and never commits the handover.
+#[test]
+fn a_server_that_missed_its_removal_erases_its_shares_and_drops_its_keys_when_it_learns_of_it() {
+    for (is_stopped, has_batch) in [(true, true), (false, true), (false, false)] {
+        println!("is_stopped: {is_stopped}, has_batch: {has_batch}");
+        Setup::for_mixing(5).run(async |cluster| {
+            cluster.get_send_terms().await;
+            match has_batch {
+                true => cluster.start_sends(1).await,
+                false => step_clocks(cluster, HOUR_MS),
+            }
+            let get_tip = |it: &Cluster| it.get_replica(0).unwrap().get_tip().unwrap();
+            let is_working = |it: &Cluster| {
+                let tip = get_tip(it);
+                let mixing = tip.get_ledger().get_mixing().unwrap();
+                mixing.batches.values().any(|batch| batch.closing_ms.is_some())
+                    || mixing.keys.dkg.as_ref().is_some_and(|dkg| dkg.is_dealing)
+            };
+            cluster.wait_until("server 0 uses its keys", 130_000, is_working).await;
+            let roster_keys = Arc::downgrade(&get_tip(cluster).membership.as_ref().unwrap().1);
+            cluster.peers.lock().conditions.cut_links =
+                (1..5).flat_map(|server| [(0, server), (server, 0)]).collect();
+            if is_stopped {
+                cluster.crash_server(0).await;
+            }
+            cluster.run_for(30_000).await;
+            start_change(cluster, (1..5).collect()).await;
+            send_until_epoch(cluster, 1).await;
+            assert!(!list_share_numbers(cluster, 0).is_empty());
+
+            cluster.peers.lock().conditions.cut_links.clear();
+            if is_stopped {
+                cluster.start_server(0).await;
+            }
+            let are_erased = |it: &Cluster| list_share_numbers(it, 0).is_empty();
+            cluster.wait_until("the shares are erased", 20_000, are_erased).await;
+            let are_dropped = |_: &Cluster| roster_keys.strong_count() == 0;
+            cluster.wait_until("the roster keys are dropped", 5000, are_dropped).await;
+        });
+    }
+}
+
+/// An expected failure: see journal/bugs/open/mixing/reshare-7.md.
+#[test]
+#[should_panic(expected = "f servers of the current roster can decrypt")]
+fn a_withdrawn_change_to_a_smaller_roster_lowers_no_threshold() {
+    Setup::for_mixing(7).run(async |cluster| {
+        send_into_last_slot(cluster).await;
+        start_change(cluster, vec![7, 1, 2, 3, 4, 5]).await;
+        wait_for_pending_handover(cluster).await;
+        // The reshare finishes without it, after the grace period, and its statement expires first.
+        cluster.crash_server(7).await;
+        cluster.clients.change = None;
+        step_clocks(cluster, 65_000);
+        let find_reshare = |it: &Cluster| it.get_mixing_state().keys.dkg.filter(|it| it.is_dealing);
+        cluster.wait_until("the dealings", 20_000, |it| find_reshare(it).is_some()).await;
+        let reshare = find_reshare(cluster).unwrap();
+        cluster.run_for(12_000).await;
+
+        let keys = cluster.get_mixing_state().keys;
+        assert_eq!(cluster.network.get_config().epoch, 0);
+        assert!(keys.find_key(reshare.source.as_ref().unwrap().key_number).is_some());
+        let has_shares =
+            |server: &usize| list_share_numbers(cluster, *server).contains(&reshare.number);
+        let share_count = (1..get_threshold(7)).filter(has_shares).count();
+        assert!(
+            share_count < reshare.get_threshold(),
+            "f servers of the current roster can decrypt"
+        );
+    });
 }
 
 pub async fn start_change(cluster: &mut Cluster, members: Vec<usize>) {

@@ -1,7 +1,7 @@
 //! What connected servers cost that stall or trickle.
 
 use qcf_mixnet::{RowList, ShuffleProof};
-use qcf_server::replica::messages::{QueryResponse, RecoveryMessage, encode_message};
+use qcf_server::replica::messages::{Query, QueryResponse, RecoveryMessage, encode_message};
 use qcf_testing::{
     byzantine::mixing::{
         BatchStep, FaultyResponder, ResponseFault, StalledMixer, decode_recovery_message,
@@ -103,7 +103,45 @@ fn attesters_exchange_the_stripes_of_a_large_hop_and_its_author_replaces_faulty_
     });
 }
 
-/// See `journal/bug-stripe-1.md`.
+/// An attester of 19 servers asks five holders, four at a time. Two full waits take over 2 s.
+#[test]
+fn holders_that_withhold_their_stripes_cost_an_attester_one_full_wait() {
+    let setup =
+        Setup { cover_per_mailbox_per_hour: STRIPED_COVER_PER_HOUR, ..Setup::for_mixing(19) };
+    setup.run(async |cluster| {
+        start_batches(cluster, 1).await;
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let mut first_query = None;
+        cluster.peers.lock().conditions.filter = Some(Box::new(move |message| {
+            let Some(RecoveryMessage::Query(_, Query::Blob { offset, .. })) =
+                decode_recovery_message(&message)
+            else {
+                return Some(message);
+            };
+            // The first query is an attester's, for the author's list.
+            let (attester, author) =
+                *first_query.get_or_insert((message.sender, message.recipient));
+            if (message.sender, message.recipient, offset) == (attester, author, 0) {
+                _ = sender.send(());
+            }
+            (message.sender != attester || message.recipient == author).then_some(message)
+        }));
+        let has_query = |_: &Cluster| receiver.try_recv().is_ok();
+        cluster.wait_until("the query for the list", 6000, has_query).await;
+        let mut gaps_ms = Vec::new();
+        for _ in 0..6 {
+            gaps_ms.push(cluster.wait_until("the query for a stripe", 3000, has_query).await);
+        }
+        // Each wait includes the time of the attester's own stripe, which varies.
+        let [own_ms, first_wait_ms, 0, 0, 0, later_wait_ms] = gaps_ms[..] else {
+            panic!("the first four holders were not awaited together: {gaps_ms:?}");
+        };
+        assert!(own_ms < 150 && (1000..1300).contains(&first_wait_ms), "{gaps_ms:?}");
+        assert!(later_wait_ms + 740 < first_wait_ms, "{gaps_ms:?}");
+    });
+}
+
+/// See `journal/bugs/fixed/mixing/stripe-1.md`.
 #[test]
 fn a_forged_list_of_stripes_makes_no_attester_download_another_blob_from_an_honest_server() {
     create_striped_setup().run(async |cluster| {

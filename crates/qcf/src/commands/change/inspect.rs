@@ -1,7 +1,7 @@
 //! Shows how a proposal differs from the current configuration, and what it still needs.
 
 use qcf_ceremony::ChangeFile;
-use qcf_protocol::{Descriptor, Network, Parameters};
+use qcf_protocol::{Descriptor, Network, Parameters, roster::get_fault_limit};
 use serde_json::json;
 
 use crate::{
@@ -48,6 +48,14 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
     lines.extend(describe_upgrade(&current.parameters, &proposal.parameters));
     if let Some(servers) = &proposal.descriptors {
         lines.push(format!("The servers reshare the master key to {} servers.", servers.len()));
+        let (old_limit, new_limit) =
+            (current.roster.get_fault_limit(), get_fault_limit(servers.len()));
+        if new_limit < old_limit {
+            lines.push(format!(
+                "The number of servers that may be faulty falls from {old_limit} to {new_limit}. For the \
+                 keys in use it does so during the submission, even if the change then does not apply."
+            ));
+        }
     }
     lines.push(match proposal.expiry_ms {
         Some(expiry_ms) => format!("Expires: {}", format_time(expiry_ms)),

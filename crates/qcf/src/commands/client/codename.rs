@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use clap::Args;
 use qcf_client::{
     Client, Codename, Digest, Error, Freshness, InputError, Profile, ThreadEntry,
-    explanation::{describe_codename, describe_empty_restore},
+    explanation::{describe_codename, describe_empty_restore, describe_pending_backups},
 };
 use serde_json::json;
 
@@ -87,7 +87,15 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
             "\nIt may not restore {count} of your requests yet.{failure} Run `qcf codename` again."
         );
     }
-    if let count @ 1.. = unconfirmed_ids.len() {
+    let queued_drafts = client.get_profile().list_queued_drafts().map_err(convert_error)?;
+    let queued_count = queued_drafts.iter().filter(|it| unconfirmed_ids.contains(&it.id)).count();
+    if queued_count > 0 {
+        text += &format!(
+            "\nThe queue holds {queued_count} of your notes. A queued note has not left this device, and \
+            no codename restores it. Do not wipe the profile until `qcf sync` has sent it."
+        );
+    }
+    if let count @ 1.. = unconfirmed_ids.len() - queued_count {
         text += &format!(
             "\nThere is no receipt for {count} of your requests, which may not have arrived. Do not wipe \
             the profile yet: `qcf outbox` says what to do."
@@ -139,11 +147,14 @@ pub fn run_restore(arguments: RestoreArguments) -> CommandResult {
                 describe_empty_restore(&client.get_core().get_network())
             )
         }
-        (true, count) => format!("Found {count} of your requests to {address}. {outcome_text}"),
+        (true, count) => format!(
+            "Found {count} of your requests to {address}. {outcome_text} {}",
+            describe_pending_backups(&client.get_core().get_network())
+        ),
     });
     let (freshness, exit) =
         if is_fresh { (Freshness::Fresh, Exit::Done) } else { (Freshness::Stale, Exit::Stale) };
-    let json = json!({ "freshness": freshness, "request_ids": report.request_ids, "is_codename_adopted": report.is_codename_adopted, "entries": entries });
+    let json = json!({ "freshness": freshness, "request_ids": report.request_ids, "is_codename_adopted": report.is_codename_adopted, "complete_until_ms": report.complete_until_ms, "entries": entries });
     Ok(Report::new(json, texts.join("\n\n")).with_exit(exit))
 }
 

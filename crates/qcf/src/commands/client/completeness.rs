@@ -72,7 +72,7 @@ impl CompletenessJson {
             request_id: status.mailbox.get_request_id(),
             is_notice_archive: status.mailbox == Mailbox::NoticeArchive,
             is_new_desk: matches!(status.mailbox, Mailbox::Desk(_)),
-            is_random: matches!(status.mailbox, Mailbox::Random(_)),
+            is_random: matches!(status.mailbox, Mailbox::Random(_) | Mailbox::Shared(_)),
             state: status.state,
             checked_time_ms: status.checked_time_ms,
             due_time_ms: status.due_time_ms,
@@ -82,7 +82,7 @@ impl CompletenessJson {
             id: warning.get_id(),
             cause: warning.cause,
             request_id: warning.mailbox.get_request_id(),
-            is_random: matches!(warning.mailbox, Mailbox::Random(_)),
+            is_random: matches!(warning.mailbox, Mailbox::Random(_) | Mailbox::Shared(_)),
             first_period: warning.periods.start,
             last_period: warning.periods.end - 1,
         });

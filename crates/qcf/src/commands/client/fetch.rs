@@ -218,6 +218,7 @@ fn describe_read(profile: &Profile, read: &MailboxRead) -> String {
         Mailbox::Desk(_) => "the desk mailbox, since your address is listed".to_owned(),
         Mailbox::NoticeArchive => "the notices of earlier devices".to_owned(),
         Mailbox::Random(_) => "this profile's random mailbox".to_owned(),
+        Mailbox::Shared(_) => "the replies to several restored requests".to_owned(),
         Mailbox::Reply(id) => format!("the replies to request {}", format_short_id(&id)),
     };
     let logs = read.logs.iter().map(|range| {

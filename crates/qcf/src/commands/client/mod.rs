@@ -35,7 +35,7 @@ pub enum Command {
     Send(send::SendArguments),
     /// Download, verify and decrypt what is new in every mailbox of the profile
     Fetch(fetch::FetchArguments),
-    /// Fetch the own mailbox and the reply mailboxes that are due; for a timer or a wake-up
+    /// Fetch the mailboxes that are due, and send one queued note; for a timer or a wake-up
     Sync(fetch::SyncArguments),
     /// Keep fetching every mailbox of the profile, each on its own random schedule
     Watch(watch::Arguments),

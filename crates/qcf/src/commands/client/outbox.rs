@@ -69,7 +69,6 @@ pub fn run(arguments: Arguments) -> CommandResult {
         entries.iter().map(render_with_details).collect::<Result<_, CommandError>>()?;
     let restored = client.get_profile().list_restored_requests().map_err(convert_error)?;
     let lines = String::from_iter(restored.iter().map(|it| format_sent_note(it) + "\n")) + &lines;
-    let text = if lines.is_empty() { "The outbox is empty.\n".to_owned() } else { lines };
     let drafts = client.get_profile().list_drafts_with_sending_flag().map_err(convert_error)?;
     let queued_drafts = client.get_profile().list_queued_drafts().map_err(convert_error)?;
     let render_with_copy = |(draft, is_sending): &(Draft, bool)| {
@@ -86,11 +85,15 @@ pub fn run(arguments: Arguments) -> CommandResult {
     };
     let (drafts_json, draft_lines): (Vec<_>, String) =
         drafts.iter().map(render_with_copy).collect::<Result<_, CommandError>>()?;
+    let text = match (lines.is_empty(), drafts.is_empty()) {
+        (true, true) => "The outbox is empty.\n".to_owned(),
+        _ => lines + &draft_lines,
+    };
     let mut json = json!({ "entries": json, "drafts": drafts_json });
     if !restored.is_empty() {
         json["restored"] = restored.iter().map(encode_sent_note).collect();
     }
-    Ok(Report::new(json, text + &draft_lines))
+    Ok(Report::new(json, text))
 }
 
 /// Returns the sentence that says how to search for the record of entry `id`.

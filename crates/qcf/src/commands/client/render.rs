@@ -24,6 +24,7 @@ pub struct MessageJson<'a> {
     time_ms: Option<u64>,
     thread_id: Option<Digest>,
     is_follow_up: bool,
+    is_unverified_follow_up: bool,
     answered_reply: Option<&'static str>,
     answered_reply_id: Option<Digest>,
     is_read: bool,
@@ -58,6 +59,7 @@ impl<'a> MessageJson<'a> {
             time_ms: message.time_ms,
             thread_id: message.thread_id,
             is_follow_up: message.is_follow_up,
+            is_unverified_follow_up: message.is_unverified_follow_up,
             answered_reply,
             answered_reply_id,
             is_read: message.is_read,
@@ -112,7 +114,11 @@ pub fn format_message(message: &Message) -> String {
             note(),
         ),
         MessageKind::Request { .. } if let Some(warning) = describe_revoked_sender(message) => {
-            (format!("Request, NOT verified\n  WARNING: {warning}"), note())
+            let title = match message.is_unverified_follow_up {
+                true => format!("Follow-up (`qcf thread {}`)", format_short_id(&message.id)),
+                false => "Request".to_owned(),
+            };
+            (format!("{title}, NOT verified\n  WARNING: {warning}"), note())
         }
         MessageKind::Request { sender: None } => ("Anonymous request".to_owned(), note()),
         MessageKind::Request { sender: Some(sender) } => (format_sender_title(sender), note()),

@@ -15,7 +15,7 @@ use crate::{
         Cleanup, Cluster, ClusterSpec, DEFAULT_RELAY_COUNT, DEFAULT_SERVER_COUNT, Guard, Layout,
         Topology, count_running,
     },
-    outcome::{CommandError, CommandResult, OrBadInput, Report},
+    outcome::{CommandError, CommandResult, OrBadInput, Report, print_diagnostic},
     progress::Progress,
     runtime::Interrupt,
 };
@@ -56,9 +56,17 @@ pub struct Arguments {
     /// Accept one-email proofs from this domain, for which the mail sink signs; may be repeated
     #[arg(long, value_name = "DOMAIN", value_parser = canonicalize_domain)]
     dkim_domain: Vec<String>,
+    /// The number of separate mixes in release 0.3, which has no effect: the servers always mix
+    #[arg(long, hide = true, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    mixes: Option<u32>,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
+    if arguments.mixes.is_some() {
+        print_diagnostic(
+            "note: --mixes has no effect, since the servers mix and no mix process runs",
+        );
+    }
     let start_time = Instant::now();
     let interrupt = Interrupt::install()?;
     let progress = Progress::start("Creating the cluster");

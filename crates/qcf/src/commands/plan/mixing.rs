@@ -1,4 +1,4 @@
-//! What mixing costs each server. `docs/capacity.md` states the formulas.
+//! What mixing costs each server. `docs/operators/capacity.md` states the formulas.
 
 use qcf_protocol::roster::{get_fault_limit, get_quorum};
 

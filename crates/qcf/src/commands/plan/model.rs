@@ -1,7 +1,8 @@
-//! The cost model behind `qcf plan`. `docs/capacity.md` states its formulas.
+//! The cost model behind `qcf plan`. `docs/operators/capacity.md` states its formulas.
 
 use qcf_protocol::{
     constants::{CURSOR_ALIGNMENT, RECORD_SIZE, RESPONSE_SIZE},
+    mixing::MANIFEST_PART_ENTRY_COUNT,
     read::{INDEX_SIZE, MAX_STREAM_RECORD_COUNT},
     roster::get_quorum,
 };
@@ -15,11 +16,10 @@ const REPORTER_FRACTION: f64 = 0.5;
 /// Assignments of reporters to mailboxes are drawn until this many mailboxes are sampled.
 const MIN_SAMPLE_COUNT: usize = 16_384;
 const MAX_DRAW_COUNT: usize = 64;
-/// Stored bytes for each byte of a record: see `docs/storage.md`.
+/// Stored bytes for each byte of a record: see `docs/development/storage.md`.
 const DISK_OVERHEAD: f64 = 1.02;
 const RETAINED_PERIOD_COUNT: f64 = 2.0;
-/// 32 entries fill one record.
-const MANIFEST_RECORDS_PER_ROW: f64 = 1.0 / 32.0;
+const MANIFEST_RECORDS_PER_ROW: f64 = 1.0 / MANIFEST_PART_ENTRY_COUNT as f64;
 /// An envelope takes two records, for 140 minutes after its slot at most.
 const STORED_ENVELOPE_RECORD_COUNT: f64 = 2.0;
 const ENVELOPE_RETENTION_S: f64 = 140.0 * 60.0;
@@ -32,7 +32,7 @@ const FRESHNESS_ROUND_TRIPS: f64 = 2.0;
 /// A fetch's handshake, request and proofs take the CPU time of this many more bytes.
 const FETCH_OVERHEAD_BYTES: f64 = 100e3;
 /// The reads, with that overhead, that one core of a server and one relay with 2 cores are planned
-/// for. `docs/capacity.md` compares them with measured loads.
+/// for. `docs/operators/capacity.md` compares them with measured loads.
 const SERVER_CORE_BYTES_PER_S: f64 = 200e6;
 const RELAY_BYTES_PER_S: f64 = 150e6;
 /// For agreement, attestations, writes and registrations.
@@ -252,7 +252,7 @@ mod tests {
         let estimate = estimate_costs(&inputs, 2);
         assert_eq!((estimate.phone_cpu_ms.p50, estimate.phone_cpu_ms.p99), (2048, 2048));
         assert_eq!(estimate.inbox_wait_ms.p99, 400 + 2048);
-        let record_count = 2.0 * 86_400.0 * 33.0 / 32.0 + 2.0 * (8400.0 + 1200.0);
+        let record_count = 2.0 * 86_400.0 * 23.0 / 22.0 + 2.0 * (8400.0 + 1200.0);
         assert_eq!(estimate.disk_bytes_per_server, (record_count * 328.0 * 1.02) as u64);
     }
 

@@ -4,7 +4,7 @@ use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
 use qcf_client::{
     Address, Codename, Error, Freshness, InputError, RestoreReport,
-    explanation::{describe_codename, describe_empty_restore},
+    explanation::{describe_codename, describe_empty_restore, describe_pending_backups},
 };
 use serde::Deserialize;
 use zeroize::Zeroizing;
@@ -98,6 +98,7 @@ pub async fn show_restore_form(app: AppState, Query(query): Query<RestoreQuery>)
             .heading { h1 { "Restored" } }
             p.status role="status" { "Found " (query.request_count) " of your requests. " a href="./" { "See the replies" } }
             p.hint { (describe_restored_outcomes(&restored)) }
+            p.hint { (describe_pending_backups(&app.client.get_core().get_network())) }
             (render_banner(Tone::Caution, describe_adoption(query.is_codename_adopted)))
         }
     };

@@ -67,6 +67,9 @@ pub fn render_title(message: &Message) -> Markup {
     html! {
         @match &message.kind {
             MessageKind::Request { .. } if message.is_follow_up => strong { "Follow-up from the same source" },
+            MessageKind::Request { .. } if message.is_unverified_follow_up => {
+                strong { "Unverified follow-up" } " " (render_badge(Tone::Danger, "May be forged"))
+            }
             MessageKind::Request { .. } if message.revoked_sender.is_some() => {
                 strong { "Unverified sender" } " " (render_badge(Tone::Danger, "Revoked device"))
             }

@@ -38,7 +38,7 @@ struct StartForm {
     uses_codes: bool,
     revokes_others: bool,
     /// The address that the user may confirm in spite of a hint.
-    doubtful_address: Option<Address>,
+    hinted_address: Option<Address>,
 }
 
 impl From<&PostedForm> for StartForm {
@@ -48,7 +48,7 @@ impl From<&PostedForm> for StartForm {
             device_name: form.get_text("device_name"),
             uses_codes: form.has_field("uses_codes"),
             revokes_others: form.has_field("revokes_others"),
-            doubtful_address: None,
+            hinted_address: None,
         }
     }
 }
@@ -84,7 +84,7 @@ pub async fn start_registration(app: AppState, form: PostedForm) -> PageResult {
     let (client, own_address) = (app.client.clone(), address.clone());
     let hint = app.use_profile(move |_| Ok(client.find_registration_hint(&own_address)?)).await?;
     if let Some(hint) = hint.filter(|_| form.get_text("confirmed_address") != address.as_str()) {
-        let start_form = StartForm { doubtful_address: Some(address), ..StartForm::from(&form) };
+        let start_form = StartForm { hinted_address: Some(address), ..StartForm::from(&form) };
         let cause = format!(
             "No server has seen the address yet. {hint} Correct it, or press Register anyway."
         );
@@ -286,7 +286,7 @@ async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageEr
                 span { "Revoke all other devices" small { "For a device that is lost, seized or unknown. The next page says what that does." } }
             }
             button { @if address.is_some() { "Renew the keys" } @else { "Register" } }
-            @if let Some(address) = &form.doubtful_address {
+            @if let Some(address) = &form.hinted_address {
                 " " button.secondary name="confirmed_address" value=(address.as_str()) { "Register anyway" }
             }
         }
@@ -310,6 +310,9 @@ fn render_running(status: &Status) -> Markup {
                 input type="hidden" name="uses_codes" value="true";
                 button.secondary { "Mail me codes instead" }
             }
+        }
+        @if let Some(text) = progress.describe_awaited_servers() {
+            (render_banner(Tone::Caution, &format!("The {text}.")))
         }
         @if progress.foreign_code_count > 0 {
             (render_banner(Tone::Caution, "Some of the codes belong to an earlier registration. Paste the newest mails."))

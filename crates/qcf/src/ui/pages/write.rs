@@ -222,11 +222,11 @@ async fn render_form(
                     button { "Send reply" }
                 }
             }
-            @if let Some(Feedback::Doubt { text, is_queued: false }) = &feedback {
-                " " button.secondary name="confirmed_doubt" value=(text) { "Send anyway" }
+            @if let Some(Feedback::SendWarning { text, is_queued: false }) = &feedback {
+                " " button.secondary name="confirmed_warning" value=(text) { "Send anyway" }
             }
             @if !app.client.get_profile().is_temporary() {
-                @if let Some(Feedback::Doubt { text, is_queued: true }) = &feedback {
+                @if let Some(Feedback::SendWarning { text, is_queued: true }) = &feedback {
                     " " button.secondary name="queue" value=(text) { "Queue anyway" }
                 } @else {
                     " " button.secondary name="queue" value="true" title="Works offline. A later sync sends the note, and looks like any other." { "Queue" }
@@ -264,10 +264,10 @@ fn parse_post(form: &PostedForm) -> Post {
         is_truncated: form.is_truncated,
         is_save_only: form.has_field("is_save_only") || form.has_field("next"),
         is_queued: form.has_field("queue"),
-        confirmed_doubt: form.get_text(if form.has_field("queue") {
+        confirmed_warning: form.get_text(if form.has_field("queue") {
             "queue"
         } else {
-            "confirmed_doubt"
+            "confirmed_warning"
         }),
     }
 }
@@ -329,7 +329,7 @@ async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, Pag
         Some(Feedback::DraftSaved) => {
             render_banner(Tone::Neutral, "The draft is kept on this device. Nothing was sent.")
         }
-        Some(Feedback::Doubt { text, is_queued }) => {
+        Some(Feedback::SendWarning { text, is_queued }) => {
             let verb = if *is_queued { "Queue" } else { "Send" };
             let text = format!("Nothing was sent yet. {text} Correct it, or press {verb} anyway.");
             render_banner(Tone::Caution, &text)

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::{
     changes::{approve_proposal, run_in_cluster},
-    harness::{TestCluster, run_qcf},
+    harness::{ClusterSlot, TestCluster, run_qcf},
 };
 
 const ADDRESS: &str = "ada@news.example";
@@ -45,11 +45,25 @@ fn removed_arguments_name_the_upgrade() {
         &["mix", "--config", "mix.toml"][..],
         &["change", "propose", "--remove-mix", "mix-0"],
         &["change", "propose", "--mix=mix.toml"],
-        &["cluster", "up", "--mixes", "4"],
         &["status", "--probe-mixes"],
     ] {
-        run_qcf(arguments).expect_error(2, "\"Upgrade from 0.3\" in docs/operations.md");
+        run_qcf(arguments).expect_error(2, "\"Upgrade from 0.3\" in docs/operators/operations.md");
     }
+}
+
+#[test]
+fn up_accepts_a_positive_mix_count_with_one_note() {
+    let slot = ClusterSlot::acquire(4);
+    let base_port = slot.get_base_port().to_string();
+    let run_up = |mix_count| {
+        let options = ["--servers", "4", "--base-port", &base_port, "--mixes", mix_count];
+        slot.run_cluster_command(&[&["up"], &options[..]].concat())
+    };
+    run_up("0").expect_error(2, "--mixes");
+    let output = run_up("2");
+    assert_eq!(output.expect_json(0)["mixes"], json!([]));
+    assert_eq!(output.stderr.matches("--mixes has no effect").count(), 1, "{output:?}");
+    assert!(!run_qcf(&["cluster", "up", "--help"]).stdout.contains("--mixes"));
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! The kinds of peer message, told apart by their first bytes, with the size limit and the lane of
-//! each. `docs/peer-messages.md` lists them.
+//! The kinds of peer message, told apart by their first bytes, with the size limit and the work class of
+//! each. `docs/reference/peer-messages.md` lists them.
 
 use borsh::BorshDeserialize;
 use qcf_consensus::{Channel, MAX_ENGINE_MESSAGE_SIZE, MAX_PEER_MESSAGE_SIZE};
@@ -10,17 +10,19 @@ use qcf_protocol::constants::{
 };
 use qcf_protocol::mixing::{MAX_BLOCK_TRANSACTION_COUNT, MAX_BLOCK_TRANSACTIONS_SIZE};
 
-use super::Lane;
+use super::WorkClass;
 use crate::replica::peers::messages::{
-    BLOB_PART_SIZE, MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT, MAX_COMPACT_SUBMISSION_COUNT,
-    MAX_HEAD_COUNT, MAX_PENDING_GROUP_COUNT, MAX_PENDING_RECORD_COUNT,
-    MAX_PENDING_TRANSACTIONS_SIZE, QueryKind, read_header,
+    BLOB_PART_SIZE, MAX_BATCH_PAGE_COUNT, MAX_BATCH_RECORD_COUNT, MAX_COMPACT_PAYLOAD_COUNT,
+    MAX_COMPACT_SUBMISSION_COUNT, MAX_HEAD_COUNT, MAX_PENDING_GROUP_COUNT,
+    MAX_PENDING_RECORD_COUNT, MAX_PENDING_TRANSACTIONS_SIZE, QueryKind, read_header,
 };
 
 /// Holds the tags, ids and lengths of any message, a header and a certificate.
 const FRAMING_SIZE: usize = 1024;
+const KEY_SIZE: usize = 16;
+const WORK_SIZE: usize = 17;
 /// A log id, a record and its work.
-const SUBMISSION_SIZE: usize = 8 + RECORD_SIZE + 17;
+const SUBMISSION_SIZE: usize = 8 + RECORD_SIZE + WORK_SIZE;
 /// A group's slot, length and pass; or its key and pass.
 const GROUP_OVERHEAD_SIZE: usize = 16 + 64;
 const GROUP_SIZE: usize = GROUP_OVERHEAD_SIZE + MAX_GROUP_RECORD_COUNT * (8 + RECORD_SIZE);
@@ -94,23 +96,19 @@ impl MessageKind {
 
     /// Returns the size in bytes that no message of an honest server exceeds.
     pub const fn get_size_limit(self) -> usize {
-        const COMPACT_SIZE: usize = MAX_COMPACT_SUBMISSION_COUNT * SUBMISSION_SIZE
+        const COMPACT_SIZE: usize = MAX_COMPACT_SUBMISSION_COUNT * (KEY_SIZE + WORK_SIZE)
             + MAX_BLOCK_GROUP_COUNT * GROUP_OVERHEAD_SIZE
-            + MAX_BLOCK_TRANSACTION_COUNT * 16
+            + MAX_BLOCK_TRANSACTION_COUNT * KEY_SIZE
             + NONCE_ROOTS_SIZE;
-        const SUBMISSIONS_SIZE: usize =
-            MAX_BLOCK_RECORD_COUNT * SUBMISSION_SIZE + MAX_BLOCK_GROUP_COUNT * GROUP_OVERHEAD_SIZE;
+        const PAYLOADS_SIZE: usize = MAX_BLOCK_RECORD_COUNT * SUBMISSION_SIZE
+            + MAX_BLOCK_GROUP_COUNT * GROUP_OVERHEAD_SIZE
+            + MAX_BLOCK_TRANSACTIONS_SIZE;
         FRAMING_SIZE
             + match self {
                 Self::Engine => return MAX_ENGINE_MESSAGE_SIZE,
                 Self::CompactProposal => COMPACT_SIZE,
                 Self::CompactProposalWithChange => COMPACT_SIZE + MAX_CHANGE_SIZE,
-                Self::WholeProposal => {
-                    SUBMISSIONS_SIZE
-                        + MAX_BLOCK_TRANSACTIONS_SIZE
-                        + NONCE_ROOTS_SIZE
-                        + MAX_CHANGE_SIZE
-                }
+                Self::WholeProposal => PAYLOADS_SIZE + NONCE_ROOTS_SIZE + MAX_CHANGE_SIZE,
                 Self::PendingRecords => {
                     MAX_PENDING_RECORD_COUNT * SUBMISSION_SIZE
                         + MAX_PENDING_GROUP_COUNT * GROUP_SIZE
@@ -118,8 +116,7 @@ impl MessageKind {
                 }
                 Self::PendingChange => MAX_CHANGE_SIZE,
                 Self::Query(QueryKind::Pages) => MAX_BATCH_PAGE_COUNT * 32,
-                Self::Query(QueryKind::Groups) => MAX_BLOCK_GROUP_COUNT * 4,
-                Self::Query(QueryKind::Transactions) => MAX_BLOCK_TRANSACTION_COUNT * 4,
+                Self::Query(QueryKind::Payloads) => MAX_COMPACT_PAYLOAD_COUNT * 4,
                 Self::EpochEnd
                 | Self::Readiness
                 | Self::Query(_)
@@ -134,46 +131,44 @@ impl MessageKind {
                     MAX_BATCH_RECORD_COUNT as usize * RECORD_SIZE
                         + MAX_BATCH_PAGE_COUNT * PAGE_PROOF_SIZE
                 }
-                Self::Response(QueryKind::Groups) => MAX_BLOCK_GROUP_COUNT * GROUP_SIZE,
+                Self::Response(QueryKind::Payloads) => PAYLOADS_SIZE,
                 Self::Response(QueryKind::Extent) => qcf_store::MAX_COPY_SIZE,
-                Self::Response(QueryKind::Transactions) => MAX_BLOCK_TRANSACTIONS_SIZE,
                 Self::Response(QueryKind::Blob) => BLOB_PART_SIZE,
                 Self::Response(QueryKind::Heads) => MAX_HEAD_COUNT * size_of::<Head>(),
             }
     }
 
     /// Returns `None` for a message that goes straight to the engine, which has its own queues.
-    pub const fn get_lane(self) -> Option<Lane> {
+    pub const fn get_work_class(self) -> Option<WorkClass> {
         Some(match self {
             Self::Engine => return None,
             Self::CompactProposal
             | Self::Response(
                 QueryKind::Pages
-                | QueryKind::Groups
+                | QueryKind::Payloads
                 | QueryKind::Extent
                 | QueryKind::Attestation
-                | QueryKind::Transactions
                 | QueryKind::Mixing
                 | QueryKind::Blob,
             )
-            | Self::Refusal => Lane::Blocks,
+            | Self::Refusal => WorkClass::Blocks,
             Self::CompactProposalWithChange
             | Self::WholeProposal
             | Self::Response(QueryKind::Blocks | QueryKind::Summary | QueryKind::Heads) => {
-                Lane::BlockDecoding
+                WorkClass::BlockDecoding
             }
-            Self::PendingRecords => Lane::Gossip,
-            Self::PendingChange => Lane::GossipChecks,
-            Self::EpochEnd | Self::Response(QueryKind::Status) => Lane::RecoveryChecks,
+            Self::PendingRecords => WorkClass::Gossip,
+            Self::PendingChange => WorkClass::GossipChecks,
+            Self::EpochEnd | Self::Response(QueryKind::Status) => WorkClass::RecoveryChecks,
             Self::Query(
                 QueryKind::Pages
                 | QueryKind::Summary
                 | QueryKind::Heads
                 | QueryKind::Extent
                 | QueryKind::Blob,
-            ) => Lane::Reads,
-            Self::Query(QueryKind::Attestation) => Lane::Attestations,
-            Self::Query(_) | Self::Readiness => Lane::Queries,
+            ) => WorkClass::Reads,
+            Self::Query(QueryKind::Attestation) => WorkClass::Attestations,
+            Self::Query(_) | Self::Readiness => WorkClass::Queries,
         })
     }
 

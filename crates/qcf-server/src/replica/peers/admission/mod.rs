@@ -1,12 +1,12 @@
 //! The one step that every peer message passes before it is queued or decoded, and the queues and
-//! budgets behind it. `docs/peer-messages.md` lists the limits.
+//! budgets behind it. `docs/reference/peer-messages.md` lists the limits.
 //!
 //! Admission reads only a message's first bytes. The work that follows is measured with
 //! `qcf_crypto::meter` and charged to the sender.
 
 mod budget;
 mod kind;
-mod lane;
+mod work_class;
 
 use std::{collections::HashMap, time::Duration};
 
@@ -17,11 +17,11 @@ use qcf_protocol::{ServerIndex, Submission, constants::PROTOCOL_VERSION};
 use self::{
     budget::{Budget, Rate},
     kind::Subject,
-    lane::{Dropped, FairQueue},
+    work_class::{Dropped, FairQueue},
 };
 pub use self::{
     kind::MessageKind,
-    lane::{Lane, LaneLimits},
+    work_class::{WorkClass, WorkClassLimits},
 };
 use super::{PendingQuery, messages::QueryKind};
 use crate::replica::{
@@ -41,7 +41,7 @@ const ROSTER_RESPONSE_SIZE_PER_S: u64 = 768 << 20;
 /// The limits of one server's part: a tenth and four tenths of a link of 1 Gbit/s.
 const MIN_RESPONSE_SIZE_PER_S: u64 = 12 << 20;
 const MAX_RESPONSE_SIZE_PER_S: u64 = 48 << 20;
-/// While few peers use [`Lane::Reads`], they share this fraction of it, which is what f peers get
+/// While few peers use [`WorkClass::Reads`], they share this fraction of it, which is what f peers get
 /// from their equal parts.
 const SHARED_READS_DIVISOR: usize = 3;
 /// A peer's burst is 1 s of its rate, within these limits.
@@ -74,7 +74,7 @@ pub trait Expectations {
     ) -> Option<PendingQuery>;
 }
 
-/// What waits in a lane.
+/// What waits in a work class.
 pub enum Item {
     /// Not yet decoded.
     Message(MessageKind, Bytes),
@@ -119,10 +119,10 @@ pub enum Violation {
 pub struct Admission {
     /// The members and guests. Nobody else is admitted.
     accounts: HashMap<PeerKey, Account>,
-    /// In the order of [`Lane::ALL`].
-    lanes: [FairQueue<Item>; Lane::ALL.len()],
+    /// In the order of [`WorkClass::ALL`].
+    work_queues: [FairQueue<Item>; WorkClass::ALL.len()],
     server_count: usize,
-    /// The peers with a debt in [`Lane::Reads`].
+    /// The peers with a debt in [`WorkClass::Reads`].
     reading_count: usize,
     response_rate: Rate,
     /// The argument of the last [`Self::adjust_rates`].
@@ -156,7 +156,7 @@ impl Default for Admission {
     fn default() -> Self {
         Self {
             accounts: HashMap::new(),
-            lanes: Lane::ALL.map(|lane| FairQueue::new(lane.get_limits())),
+            work_queues: WorkClass::ALL.map(|class| FairQueue::new(class.get_limits())),
             response_rate: Rate { amount_per_s: 0, burst: MIN_RESPONSE_BURST },
             server_count: 0,
             reading_count: 0,
@@ -191,11 +191,11 @@ impl Admission {
         let guests = [new_members, replaced_servers].concat();
         self.accounts =
             epoch.list_peer_keys().into_iter().chain(guests).map(create_account).collect();
-        for lane in &mut self.lanes {
-            lane.retain_peers(|peer| self.accounts.contains_key(peer));
+        for class in &mut self.work_queues {
+            class.retain_peers(|peer| self.accounts.contains_key(peer));
         }
         self.server_count = epoch.get_server_count();
-        self.update_lane_rates();
+        self.update_class_rates();
     }
 
     /// `failed_view_count` views have ended since the last finalization. While it keeps reaching
@@ -240,20 +240,24 @@ impl Admission {
             _ => size_of::<Candidate>() + size_of::<Submission>(),
         };
         let size = candidates.iter().map(get_size).sum();
-        self.get_lane(Lane::TransactionChecks).push_item(peer, Item::Records(candidates), size);
+        self.get_work_queue(WorkClass::TransactionChecks).push_item(
+            peer,
+            Item::Records(candidates),
+            size,
+        );
     }
 
     /// Returns the gossiped transactions that wait for the verification of their proofs.
     pub fn list_unverified_transactions(&self) -> impl Iterator<Item = &Candidate> {
-        let items = self.lanes[Lane::TransactionChecks as usize].list_items();
+        let items = self.work_queues[WorkClass::TransactionChecks as usize].list_items();
         items.flat_map(|item| match item {
             Item::Records(candidates) => candidates.as_slice(),
             _ => &[],
         })
     }
 
-    pub fn get_lane(&mut self, lane: Lane) -> &mut FairQueue<Item> {
-        &mut self.lanes[lane as usize]
+    pub fn get_work_queue(&mut self, class: WorkClass) -> &mut FairQueue<Item> {
+        &mut self.work_queues[class as usize]
     }
 
     /// Drops what `peer` has queued, and what it sends while the peer network keeps it blocked.
@@ -261,7 +265,7 @@ impl Admission {
         if let Some(account) = self.accounts.get_mut(peer) {
             account.blocked_until_ms = time.now_ms + to_ms(BLOCK_DURATION);
         }
-        self.lanes.iter_mut().for_each(|lane| lane.clear_queue(peer));
+        self.work_queues.iter_mut().for_each(|class| class.clear_queue(peer));
     }
 
     /// Drops the gossip that `peer` has queued, and what it gossips for [`IGNORE_DURATION`] or
@@ -270,8 +274,8 @@ impl Admission {
         if let Some(account) = self.accounts.get_mut(peer) {
             account.ignored_until_ms = time.add(IGNORE_DURATION);
         }
-        for lane in [Lane::Gossip, Lane::GossipChecks, Lane::TransactionChecks] {
-            self.get_lane(lane).clear_queue(peer);
+        for class in [WorkClass::Gossip, WorkClass::GossipChecks, WorkClass::TransactionChecks] {
+            self.get_work_queue(class).clear_queue(peer);
         }
     }
 
@@ -299,9 +303,9 @@ impl Admission {
     }
 
     /// Ends an item from [`FairQueue::start_item`], and charges its `cost` to `peer`.
-    pub fn finish_item(&mut self, lane: Lane, peer: PeerKey, cost: Duration, time: &Time) {
-        self.get_lane(lane).finish_item(peer, cost, time.now_ms);
-        if lane == Lane::Reads {
+    pub fn finish_item(&mut self, class: WorkClass, peer: PeerKey, cost: Duration, time: &Time) {
+        self.get_work_queue(class).finish_item(peer, cost, time.now_ms);
+        if class == WorkClass::Reads {
             self.count_reading_peers(time);
         }
     }
@@ -325,7 +329,7 @@ impl Admission {
     }
 
     pub fn get_queued_size(&self) -> usize {
-        self.lanes.iter().map(FairQueue::get_queued_size).sum()
+        self.work_queues.iter().map(FairQueue::get_queued_size).sum()
     }
 
     /// Returns `None` for a message to drop.
@@ -362,7 +366,7 @@ impl Admission {
         {
             return None;
         }
-        let Some(lane) = kind.get_lane() else { return account.index.map(Verdict::Deliver) };
+        let Some(class) = kind.get_work_class() else { return account.index.map(Verdict::Deliver) };
         let item = match subject {
             Subject::None => Item::Message(kind, bytes.clone()),
             Subject::View { epoch, view } => expectations
@@ -374,7 +378,7 @@ impl Admission {
                 Item::Response(expectations.claim_query(*sender, id, query_kind)?, bytes.clone())
             }
         };
-        let dropped = self.get_lane(lane).push_item(*sender, item, size);
+        let dropped = self.get_work_queue(class).push_item(*sender, item, size);
         Some(self.charge_dropped(sender, dropped, time).unwrap_or(Verdict::Queued))
     }
 
@@ -395,14 +399,16 @@ impl Admission {
         (!has_capacity).then_some(Verdict::Violation(Violation::Flooding))
     }
 
-    fn update_lane_rates(&mut self) {
+    fn update_class_rates(&mut self) {
         let divisor = self.get_divisor();
-        for (lane, queue) in Lane::ALL.into_iter().zip(&mut self.lanes) {
-            queue.set_part_count(match lane {
+        for (class, queue) in WorkClass::ALL.into_iter().zip(&mut self.work_queues) {
+            queue.set_part_count(match class {
                 // A voter that lacks gossip must fetch it, which would make its views longer still.
                 // Reads depend on attestations most while views fail.
-                Lane::Gossip | Lane::Attestations | Lane::TransactionChecks => self.server_count,
-                Lane::Reads => {
+                WorkClass::Gossip | WorkClass::Attestations | WorkClass::TransactionChecks => {
+                    self.server_count
+                }
+                WorkClass::Reads => {
                     divisor
                         * self.server_count.min(SHARED_READS_DIVISOR * self.reading_count.max(1))
                 }
@@ -412,8 +418,8 @@ impl Admission {
     }
 
     fn count_reading_peers(&mut self, time: &Time) {
-        self.reading_count = self.get_lane(Lane::Reads).settle_debts(time.now_ms);
-        self.update_lane_rates();
+        self.reading_count = self.get_work_queue(WorkClass::Reads).settle_debts(time.now_ms);
+        self.update_class_rates();
     }
 
     /// Returns the rate at which a peer reads any response that it does not refund. Responses

@@ -9,6 +9,7 @@ mod outcomes;
 mod queue;
 mod receipts;
 mod revocation;
+mod revoked_reads;
 mod threads;
 
 use std::{future::pending, sync::Arc};

@@ -186,7 +186,7 @@ fn a_registration_after_the_outage_gets_the_key_of_the_extended_period() {
             assert_eq!(fetch_completely(cluster, user).await, ["tip"]);
         }
 
-        // journal/bug-batch-3.md. She reads the other device's notice after the extension has ended.
+        // journal/bugs/fixed/mixing/batch-3.md. She reads the other device's notice after the extension has ended.
         let first_period = get_header(cluster).get_first_period(cluster.network.get_schedule());
         advance_time(cluster, get_header(cluster).time_ms - START_MS + 40 * DAY_MS).await;
         for _ in 0..2 {

@@ -24,7 +24,7 @@ fn a_receipt_file_verifies_and_no_change_of_a_byte_does() {
     });
 }
 
-/// Finding a record with a given fingerprint takes 2^32 hashes, so this takes a record that is really
+/// Finding a record with a given fingerprint takes 2^64 hashes, so this takes a record that is really
 /// listed, and shows that its entry is not enough.
 #[test]
 fn an_entry_of_a_manifest_proves_no_record_without_the_envelope_of_that_record() {

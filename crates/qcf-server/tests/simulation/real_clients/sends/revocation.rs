@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use qcf_client::{
-    Credential, Error, Freshness, InputError, KeyStatus, Keyring, Message, Note, WarningCause,
+    Credential, Error, Freshness, InputError, KeyStatus, Keyring, Message, Note,
     register::{FixedCodes, MaildirCodes, Proof, RegisterError, RegisterOptions, Registered},
 };
 use qcf_crypto::{ed25519::SigningKey, multisig, work::Work};
@@ -18,6 +18,8 @@ use qcf_protocol::{
     },
 };
 use qcf_store::fault_injection::PowerLoss;
+
+mod follow_ups;
 
 use super::{outcomes::skip_time, *};
 
@@ -187,6 +189,10 @@ async fn post_notice(cluster: &mut Cluster, device_key: &SigningKey, time_s: u32
     let terms = network.get_work_terms_at(cluster.get_time_ms()).unwrap();
     let notice = Notice::new(certificate, device_key, Default::default(), [7; 32]);
     let [submission, _] = notice.create_submissions(network, &claim.address, &terms);
+    submit_with_work(cluster, submission).await;
+}
+
+async fn submit_with_work(cluster: &mut Cluster, submission: qcf_protocol::Submission) {
     let (submission, user) = (cluster.add_work(submission), cluster.create_user());
     let operation = user.get_core().start_operation();
     let outcome = cluster.run_client(TIMEOUT_MS, operation.submit(&submission)).await;
@@ -223,29 +229,53 @@ fn a_registration_with_a_stolen_device_key_is_foreign_to_the_profile_that_made_t
     });
 }
 
+/// Server 0 is silent after its first shares, and server 1 then repeats those.
+#[derive(Default)]
+struct FaultySharePages(Mutex<[Option<Response>; 2]>);
+
+impl Interceptor for FaultySharePages {
+    fn alter_response(&self, server: usize, response: Response) -> Option<Response> {
+        if server > 1
+            || !matches!(response, Response::Registration(RegistrationResponse::Shares(_)))
+        {
+            return Some(response);
+        }
+        match &mut self.0.lock()[server] {
+            Some(first) => (server == 1).then(|| first.clone()),
+            first => Some(first.insert(response).clone()),
+        }
+    }
+}
+
+/// journal/bugs/fixed/revocation/revocation-history.md
 #[test]
-fn a_registration_that_lacks_the_key_of_an_early_generation_has_a_warning() {
-    Setup::for_mixing(4).run(async |cluster| {
-        let sender = cluster.create_user();
+fn an_owner_reads_every_generation_after_33_revocations_while_f_servers_are_faulty() {
+    Setup::for_mixing(7).run(async |cluster| {
+        let (sender, mut notes) = (cluster.create_user(), Vec::new());
         cluster.get_send_terms().await;
-        for count in 1..=MAX_HISTORY_LENGTH as u32 + 1 {
-            let revocation = create_revocation(cluster, &get_address(), 3);
+        for count in 1..=2 * MAX_HISTORY_LENGTH as u32 + 1 {
+            let revocation = create_revocation(cluster, &get_address(), 5);
             cluster.gossip_transaction(0, Transaction::Revocation(Box::new(revocation)));
             let is_applied = |it: &Cluster| get_revocations(it).get_count() == count;
             cluster.wait_until("a block has the revocation", 30_000, is_applied).await;
-            if count == 1 {
-                expect_receipt(&send_note(cluster, &sender, "first").await);
-            } else if count == MAX_HISTORY_LENGTH as u32 {
-                let (owner, _) = register_device(cluster).await;
-                assert_eq!(fetch_notes(cluster, &owner).await, ["first"]);
-                assert!(owner.get_profile().get_completeness().unwrap().is_complete());
+            // The first and the last generation of each page.
+            if [1, 16, 17, 18, 19].contains(&count) {
+                notes.push(format!("generation {count}"));
+                expect_receipt(&send_note(cluster, &sender, notes.last().unwrap()).await);
             }
         }
-        let (owner, _) = register_device(cluster).await;
-        assert_eq!(fetch_notes(cluster, &owner).await, [""; 0]);
-        let warnings = owner.get_profile().get_completeness().unwrap().warnings;
-        let causes = Vec::from_iter(warnings.into_iter().map(|it| (it.cause, it.periods)));
-        assert_eq!(causes, [(WarningCause::MissingKey, 0..1)]);
+        let owner = cluster.create_intercepted_user(Arc::new(FaultySharePages::default()));
+        assert_eq!(
+            revoke_others(cluster, &owner)
+                .await
+                .generation_keys
+                .iter()
+                .filter(|it| it.0 == 0)
+                .count(),
+            34
+        );
+        assert_eq!(fetch_notes(cluster, &owner).await, notes);
+        assert!(owner.get_profile().get_completeness().unwrap().is_complete());
     });
 }
 

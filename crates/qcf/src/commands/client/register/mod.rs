@@ -78,7 +78,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         let proof =
             source.as_mut().map_or(Proof::Email, |source| Proof::Challenge(source.as_mut()));
         let progress = Progress::start("waiting for a checkpoint");
-        let mut warned_refusal = None;
+        let (mut warned_refusal, mut was_waiting) = (None, false);
         let on_event = |event| match event {
             Event::SendEmail(email) => progress.suspend(|| {
                 email::show_email(&email, &address, arguments.proof.email_file.as_deref())
@@ -93,6 +93,12 @@ pub fn run(arguments: Arguments) -> CommandResult {
                             "a server refused the email: {reason}. {REFUSAL_ADVICE}"
                         ))
                     });
+                }
+                let wait_text = counts.describe_awaited_servers();
+                if !std::mem::replace(&mut was_waiting, wait_text.is_some())
+                    && let Some(text) = wait_text
+                {
+                    progress.suspend(|| print_warning(text));
                 }
                 progress.set_message(&counts.to_string());
             }

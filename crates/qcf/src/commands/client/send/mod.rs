@@ -24,7 +24,7 @@ use super::{
     receipt::{check_receipt_path, write_receipt},
 };
 use crate::{
-    describe_send::{NAMED_REQUEST_WARNING, describe_input_doubts, describe_unknown_copy},
+    describe_send::{NAMED_REQUEST_WARNING, describe_input_warnings, describe_unknown_copy},
     outcome::{
         CommandError, CommandResult, Exit, Format, OrBadInput, print_diagnostic, print_warning,
     },
@@ -111,7 +111,10 @@ pub fn run_send(arguments: SendArguments, format: Format) -> CommandResult {
             let mut edit = find_draft(profile, prefix)?;
             let offer =
                 describe_unknown_copy(profile, &edit.draft, format_search_command, &network);
-            offer.map_err(convert_error)?.map(|text| common.confirm_doubts(&text)).transpose()?;
+            offer
+                .map_err(convert_error)?
+                .map(|text| common.confirm_send_warnings(&text))
+                .transpose()?;
             arguments.change_recipient(&mut edit.draft.recipient)?;
             if arguments.edit || common.note.is_some() {
                 let draft = common.create_draft(edit.draft.recipient, &edit.draft.note)?;
@@ -204,8 +207,8 @@ impl CommonArguments {
             }
             false => None,
         };
-        let doubts = describe_input_doubts(client, draft, self.note.is_some());
-        let texts = Vec::from_iter(offer.into_iter().chain(doubts));
+        let warnings = describe_input_warnings(client, draft, self.note.is_some());
+        let texts = Vec::from_iter(offer.into_iter().chain(warnings));
         if texts.is_empty() || self.yes {
             return Ok(());
         }
@@ -213,10 +216,10 @@ impl CommonArguments {
         if !edit.is_resend {
             edit.store_before_send(client.get_profile())?;
         }
-        self.confirm_doubts(&texts.join(" "))
+        self.confirm_send_warnings(&texts.join(" "))
     }
 
-    fn confirm_doubts(&self, text: &str) -> Result<(), CommandError> {
+    fn confirm_send_warnings(&self, text: &str) -> Result<(), CommandError> {
         match self.yes || ask_confirmation(&format!("{text} Send anyway?"))? {
             true => Ok(()),
             false => {
