@@ -43,8 +43,10 @@ impl ShuffleProof {
         require_count("output row count", output.get_row_count(), row_count)?;
         require_count("proof row count", self.get_row_count(), row_count)?;
         let proof = self.decode(key, context, input, output)?;
+        // Hashes record their cost, so they run on this thread.
+        let generators = Generators::load(row_count);
         let ((has_product, has_openings), output) = rayon::join(
-            || rayon::join(|| proof.check_product(), || proof.check_openings()),
+            || rayon::join(|| proof.check_product(), || proof.check_openings(&generators)),
             || output.decode(),
         );
         require(has_product && has_openings, MixnetError::InvalidProof)?;
@@ -89,7 +91,7 @@ impl ShuffleProof {
 
 impl DecodedProof {
     /// Checks equation 1 plus a multiple of equation 2: the responses are those of the committed vectors.
-    fn check_openings(&self) -> bool {
+    fn check_openings(&self, generators: &Generators) -> bool {
         let FactorChallenges { index_multiplier, offset } = self.factor_challenges;
         let (challenge, weight) = (self.challenge, self.equation_weight);
         let scalars: Vec<Scalar> = (self.factor_responses.par_iter().enumerate())
@@ -98,7 +100,6 @@ impl DecodedProof {
                 response + challenge * (offset - self.masked_weights[row]) + weight * step_response
             })
             .collect();
-        let generators = Generators::load(scalars.len());
         let opening = self.opening_responses[0] + weight * self.opening_responses[1];
         let responded =
             Point::mul_base(&opening) + multiply_public(&scalars, |row| generators.get_point(row));
