@@ -36,9 +36,8 @@ impl TlsClient {
     /// Trusts the PEM certificates in `ca_file`, or else the system's.
     pub fn new(host: &str, ca_file: Option<&Path>) -> io::Result<Self> {
         let provider = Arc::new(aws_lc_rs::default_provider());
-        let (trusted_certificates, mut roots) =
-            (load_certificates(ca_file)?, RootCertStore::empty());
-        roots.add_parsable_certificates(trusted_certificates.clone());
+        let trusted_certificates = load_certificates(ca_file)?;
+        let roots = create_root_store(&trusted_certificates, ca_file.is_none());
         let inner = WebPkiServerVerifier::builder_with_provider(Arc::new(roots), provider.clone())
             .build()
             .map_err(|_| io::Error::other("no trusted certificate was found"))?;
@@ -182,19 +181,21 @@ fn load_certificates(ca_file: Option<&Path>) -> io::Result<Vec<CertificateDer<'s
                     .map_err(io::Error::other)
             })
             .map_err(|error| io::Error::other(format!("{}: {error}", path.display())))?,
-        None => select_default_roots(rustls_native_certs::load_native_certs().certs),
+        None => rustls_native_certs::load_native_certs().certs,
     })
 }
 
 /// iOS and some Android versions show an app no certificate files, so Mozilla's roots are built in.
-fn select_default_roots(
-    system_roots: Vec<CertificateDer<'static>>,
-) -> Vec<CertificateDer<'static>> {
-    if system_roots.is_empty() {
-        webpki_root_certs::TLS_SERVER_ROOT_CERTS.to_vec()
-    } else {
-        system_roots
+fn create_root_store(
+    certificates: &[CertificateDer<'static>],
+    are_of_system: bool,
+) -> RootCertStore {
+    let mut store = RootCertStore::empty();
+    store.add_parsable_certificates(certificates.to_vec());
+    if are_of_system && certificates.is_empty() {
+        store.roots = webpki_roots::TLS_SERVER_ROOTS.to_vec();
     }
+    store
 }
 
 #[cfg(test)]
@@ -203,10 +204,10 @@ mod tests {
 
     #[test]
     fn built_in_roots_are_trusted_only_if_the_system_has_none() {
-        let (valid_count, _) =
-            RootCertStore::empty().add_parsable_certificates(select_default_roots(Vec::new()));
-        assert!(valid_count > 50, "{valid_count}");
-        let system_roots = vec![CertificateDer::from_slice(b"system")];
-        assert_eq!(select_default_roots(system_roots.clone()), system_roots);
+        let store = create_root_store(&[], true);
+        assert!(store.len() > 50, "{}", store.len());
+        assert!(store.roots.iter().any(|root| root.name_constraints.is_some()));
+        assert!(create_root_store(&[CertificateDer::from_slice(b"system")], true).is_empty());
+        assert!(create_root_store(&[], false).is_empty());
     }
 }

@@ -28,11 +28,9 @@ pub const CA_FILE_VARIABLE: &str = "QCF_CA_FILE";
 /// Each attempt moves the time into the validity period of one more certificate of the chain.
 const MAX_TIME_ATTEMPT_COUNT: usize = 4;
 
-static ROOTS: LazyLock<RwLock<RootCertStore>> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(webpki_root_certs::TLS_SERVER_ROOT_CERTS.iter().cloned());
-    roots.into()
-});
+/// Trust anchors and not certificates, which lack the name constraints that Mozilla adds.
+static ROOTS: LazyLock<RwLock<RootCertStore>> =
+    LazyLock::new(|| RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() }.into());
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("cannot read the certificate authorities in {}: {cause}", path.display())]
@@ -155,5 +153,18 @@ impl ServerCertVerifier for CertificateCheck {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         CLIENT_PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn root_that_mozilla_limits_to_one_country_has_its_name_constraints() {
+        let roots = ROOTS.read();
+        let contains = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).any(|it| it == part);
+        let root = roots.roots.iter().find(|root| contains(&root.subject, b"TUBITAK Kamu SM SSL"));
+        assert!(contains(root.unwrap().name_constraints.as_ref().unwrap(), b".tr"));
     }
 }

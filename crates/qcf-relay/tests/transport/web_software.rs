@@ -19,7 +19,7 @@ use crate::{
     node::Node,
 };
 
-const MANUAL: &str = include_str!("../../../../docs/operators/relays.md");
+const MANUAL: &str = include_str!("../../../../docs/transport.md");
 /// A site's settings that would break a relay which relied on statuses, buffering or cookies.
 const SITE_SETTINGS: &str =
     "proxy_intercept_errors on; error_page 400 404 409 413 429 502 503 =200 /;
@@ -132,6 +132,21 @@ async fn nginx_carries_streams_unbuffered_with_statuses_and_cancellations() {
             fs::read_to_string(cluster.relay_configs[0].key_file.with_file_name("access.log"));
         assert_eq!(log.unwrap().contains("POST"), location.is_some());
     }
+}
+
+#[tokio::test]
+async fn site_logs_no_request_that_fails_while_its_relay_is_down() {
+    let mut site = start_site("http2", None).await;
+    let cluster = &mut site.cluster;
+    let (transport, context) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.create_context());
+    transport.connect(&context).await.unwrap();
+    cluster.relays[0].kill();
+    read_records(&transport, &cluster.get_server(0), &context, 1).await.unwrap_err();
+    // One process handles both requests, so it has logged the first before it answers this one.
+    run_curl(cluster, &[]).await;
+    let log = fs::read_to_string(cluster.relay_configs[0].key_file.with_file_name("access.log"));
+    assert_eq!(log.unwrap(), "");
 }
 
 #[tokio::test]
