@@ -23,6 +23,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [hot-addresses](decisions/hot-addresses.md) | Hot addresses | Current |
 | [note-compression](decisions/note-compression.md) | Compressing notes | Current |
 | [notes-of-several-records](decisions/notes-of-several-records.md) | Notes of several records | Current |
+| [header-version](decisions/header-version.md) | Changing the ledger's rules under stored blocks | Current |
 | [wire-version](decisions/wire-version.md) | Reporting a version mismatch | Current |
 | [flood-pricing](decisions/flood-pricing.md) | Pricing floods | Superseded by [passes](decisions/passes.md) |
 | [protocol-2](decisions/protocol-2.md) | Protocol version 2: syncs, slots, prices and notices | Superseded by [designs-set-aside](decisions/designs-set-aside.md) |

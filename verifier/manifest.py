@@ -13,8 +13,7 @@ from .record import HEAD_SIZE, RECORD_SIZE, compute_record_id, encode_log
 FIRST_ENVELOPE_TABLE = 2**29
 FIRST_MANIFEST_TABLE = 2**30
 ENVELOPE_LOG_COUNT = 128
-PART_ENTRY_COUNT = 22
-FINGERPRINT_SIZE = 8
+SALTED_FLAG = 2**63
 BatchId = tuple[int, int]  # The slot and the index.
 
 
@@ -68,6 +67,28 @@ class MixingState:
         return int.from_bytes(head[:8], "little"), head[8:40]
 
 
+def search_part(
+    part: bytes, mailbox: int, record_id: bytes
+) -> tuple[BatchId, list[int]]:
+    """Returns the batch of a `ManifestPart`, and the positions that it lists for a record."""
+    reader = Reader(part)
+    header = reader.read_integer(8)
+    entry_count, fingerprint = 32, record_id[:4]
+    if header & SALTED_FLAG:
+        digest = hash_labeled("qcf-v4-fingerprint", reader.read_bytes(12), record_id)
+        entry_count, fingerprint = 22, digest[:8]
+    entries = [
+        (
+            reader.read_integer(2),
+            reader.read_integer(4),
+            reader.read_bytes(len(fingerprint)),
+        )
+        for _ in range(entry_count)
+    ]
+    positions = [it[1] for it in entries if (it[0], it[2]) == (mailbox, fingerprint)]
+    return divmod(header % SALTED_FLAG, 2**16), positions
+
+
 def verify_manifest_proof(
     network: Network,
     reader: Reader,
@@ -84,19 +105,10 @@ def verify_manifest_proof(
         compute_root(length, part_position, [part], reader.read_digests()) == root,
         f"the manifest part is not at position {part_position}",
     )
-    part_reader = Reader(part)
-    slot, index = divmod(part_reader.read_integer(8), 2**16)
-    entries = [
-        (
-            part_reader.read_integer(2),
-            part_reader.read_integer(4),
-            part_reader.read_bytes(FINGERPRINT_SIZE),
-        )
-        for _ in range(PART_ENTRY_COUNT)
-    ]
     record_id = compute_record_id(encode_log(period, mailbox), record)
+    (slot, index), positions = search_part(part, mailbox, record_id)
     require(
-        (mailbox, position, record_id[:FINGERPRINT_SIZE]) in entries,
+        position in positions,
         f"the manifest does not list the record at position {position}",
     )
     require((slot, index) < state.first_unfinished_batch, "the batch is unfinished")

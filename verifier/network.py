@@ -191,7 +191,7 @@ class Checkpoint:
             reader.read_bytes(8 + 8)  # delivery_time_ms, deletion_time_ms
             extended_tables = reader.read_list(lambda: reader.read_integer(4))
             version = reader.read_integer(1)
-        require(version == 1, "the header's version is not 1")
+        require(version in (1, 2), "the header's version is not 1 or 2")
         epoch, _, _, time_ms = [reader.read_integer(8) for _ in HEADER_INTEGER_FIELDS]
         digests = {name: reader.read_bytes(32) for name in HEADER_DIGEST_FIELDS}
         roots = reader.read_digests()

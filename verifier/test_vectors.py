@@ -236,10 +236,16 @@ class VectorTest(unittest.TestCase):
                 verify_receipt(Network(genesis_text), bytes(altered))
 
     def test_manifest_receipt(self) -> None:
-        text = (DIRECTORY / "manifest-network.toml").read_text()
-        receipt_file = (DIRECTORY / "manifest-receipt.bin").read_bytes()
+        self.check_manifest_receipt("manifest")
+
+    def test_salted_receipt(self) -> None:
+        self.check_manifest_receipt("salted")
+
+    def check_manifest_receipt(self, name: str) -> None:
+        text = (DIRECTORY / f"{name}-network.toml").read_text()
+        receipt_file = (DIRECTORY / f"{name}-receipt.bin").read_bytes()
         receipt = verify_receipt(Network(text), receipt_file)
-        self.assertEqual([describe_receipt(receipt)], load_cases("manifest-receipt"))
+        self.assertEqual([describe_receipt(receipt)], load_cases(f"{name}-receipt"))
         start = receipt_file.index(receipt.record)
         end = len(receipt_file)
         # The bytes of the key precede those of r, and the stored envelope precedes both.

@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Network, Signers, VerifyError,
     codec::read_value,
-    constants::PROTOCOL_VERSION,
+    constants::HEADER_VERSION,
     delay::Delay,
-    error::{Field, require_equal},
+    error::{Field, require_range},
     registration::RevocationHead,
 };
 
@@ -32,6 +32,7 @@ const REVOCATIONS_MARKER: u8 = u8::MAX - 1;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Header {
+    /// From 1 to [`HEADER_VERSION`].
     pub version: u8,
     /// The epoch whose roster votes on this block.
     pub epoch: u64,
@@ -167,7 +168,7 @@ impl Checkpoint {
         roster_epoch: u64,
     ) -> Result<(), VerifyError> {
         let Self { header, certificate } = self;
-        require_equal(Field::HeaderVersion, header.version, PROTOCOL_VERSION)?;
+        require_range(Field::HeaderVersion, header.version, 1..=HEADER_VERSION)?;
         let subject = VoteSubject::Finalize {
             parent_view: certificate.parent_view,
             block: header.compute_digest(),

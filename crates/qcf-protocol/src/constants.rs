@@ -1,7 +1,10 @@
 //! The sizes and limits of protocol version 1. Changing one changes the protocol.
 
-/// The first byte of every message, header and record plaintext.
+/// The first byte of every message and record plaintext.
 pub const PROTOCOL_VERSION: u8 = 1;
+/// The version of a new block's header, which selects the ledger's rules. A server executes a stored or
+/// finalized block of an earlier version under the rules of that version, but votes for no new one.
+pub const HEADER_VERSION: u8 = 2;
 
 /// The longest note, and the size of the padded body of a record.
 pub const MAX_NOTE_SIZE: usize = 256;

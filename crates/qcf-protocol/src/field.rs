@@ -86,7 +86,7 @@ impl fmt::Display for Field {
             Self::HeadCount => "the number of heads in the answer",
             Self::HeaderDigest => "the digest of the header",
             Self::HeaderEpoch => "the epoch of the header",
-            Self::HeaderVersion => "the protocol version of the header",
+            Self::HeaderVersion => "the version of the header",
             Self::Height => "the block's height",
             Self::LayoutCount => "the number of layouts",
             Self::LegacyMixCount => "the number of mixes in parameters with allowances",

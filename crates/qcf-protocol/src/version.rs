@@ -5,7 +5,7 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Both ends of a connection must have the same. Raise it in each release that changes a message, a
 /// route or a validity rule. Stored formats have versions of their own.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 
 /// The authenticated other end of a connection has another wire protocol version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -241,15 +241,18 @@ fn checkpoints_and_receipt_match() {
     assert_published("receipt.json", [describe_receipt(&network, file)]);
 }
 
-/// The two files are the network file of a local cluster, and the result of `qcf send --receipt`.
+/// Each pair of files is the network file of a local cluster, and the result of `qcf send --receipt`. The first
+/// has a header of version 1 and a manifest without a salt.
 #[test]
 fn manifest_receipt_matches() {
-    let text = fs::read_to_string(get_path("manifest-network.toml")).unwrap();
-    let bytes = fs::read(get_path("manifest-receipt.bin")).unwrap();
-    let file = ReceiptFile::decode(&bytes).unwrap();
-    assert_eq!((bytes[11], file.encode()), (3, bytes.clone()));
-    let expected = describe_receipt(&Network::parse(&text).unwrap(), file);
-    assert_published("manifest-receipt.json", [expected]);
+    for name in ["manifest", "salted"] {
+        let text = fs::read_to_string(get_path(&format!("{name}-network.toml"))).unwrap();
+        let bytes = fs::read(get_path(&format!("{name}-receipt.bin"))).unwrap();
+        let file = ReceiptFile::decode(&bytes).unwrap();
+        assert_eq!((bytes[11], file.encode()), (3, bytes.clone()));
+        let expected = describe_receipt(&Network::parse(&text).unwrap(), file);
+        assert_published(&format!("{name}-receipt.json"), [expected]);
+    }
 }
 
 /// The two files are of a local cluster whose clocks were stepped by 92 days after the send's acceptance.

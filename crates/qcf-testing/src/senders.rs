@@ -226,17 +226,15 @@ impl Cluster {
                         1,
                         "the copies of an accepted record of batch {batch}"
                     );
-                    let entry = ManifestEntry::new(
-                        log.mailbox,
-                        positions[0],
-                        &compute_record_id(*log, &record.hash_leaf()),
-                    );
+                    let id = compute_record_id(*log, &record.hash_leaf());
                     let manifest = manifests
                         .entry(batch)
                         .or_insert_with(|| self.read_manifest(replica, batch, log.period));
                     assert!(
-                        manifest.contains(&entry),
-                        "the manifest of batch {batch} lacks {entry:?}"
+                        manifest.iter().any(|it| positions[0] == u64::from(it.position)
+                            && it.matches(log.mailbox, &id)),
+                        "the manifest of batch {batch} lacks position {} of {log:?}",
+                        positions[0]
                     );
                 }
             }

@@ -123,6 +123,19 @@ async fn search_for_an_unknown_outcome_continues_after_each_cancellation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn search_finds_a_record_whose_batch_was_appended_behind_later_records() {
+    let simulation = Simulation::new(4);
+    let (user, log) = (User::new(&simulation), simulation.get_log(&get_ada()));
+    let submission = store_unknown_entry(&simulation, &user);
+    simulation.advance_time(DAY_MS);
+    simulation.add_invalid_records(log, 100);
+    simulation.save_record(&submission);
+    assert!(
+        matches!(search_status(&user).await, SendStatus::Saved(proof) if proof.position == 100)
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn search_finds_the_receipt_of_an_ambiguous_fingerprint_also_before_the_expiry() {
     for delay_ms in [0, 29 * DAY_MS] {
         let simulation = Simulation::new(4);

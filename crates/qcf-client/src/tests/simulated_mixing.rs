@@ -14,10 +14,9 @@ use qcf_protocol::{
     merkle::{Tree, compute_root},
     mixing::{
         Acceptance, BEACON_INTERVAL_MS, BatchId, ENVELOPE_RECORD_COUNT, Envelope, EnvelopeProof,
-        EnvelopeSubmission, KeyAnnouncement, MANIFEST_PART_ENTRY_COUNT, ManifestEntry,
-        ManifestPart, ManifestRange, MixingProof, MixingRequest, MixingResponse, MixingSlot,
-        MixingView, SendTerms, SlotKey, StoredEnvelope, TableKind, TermsRequest, WorkBeacon,
-        get_manifest_log,
+        EnvelopeSubmission, KeyAnnouncement, ManifestEntry, ManifestPart, ManifestRange,
+        ManifestSalt, MixingProof, MixingRequest, MixingResponse, MixingSlot, MixingView,
+        SendTerms, SlotKey, StoredEnvelope, TableKind, TermsRequest, WorkBeacon, get_manifest_log,
     },
 };
 
@@ -57,6 +56,9 @@ pub struct Mixing {
     pub behavior: MixingBehavior,
     /// The entries of a manifest before its records', and after them.
     pub cover_counts: (usize, usize),
+    pub cover_mailbox: u32,
+    /// As blocks with a header of version 1 append them.
+    pub has_unsalted_manifests: bool,
     /// The records of each unfinished slot, with the behavior that their upload met.
     batches: BTreeMap<u64, Vec<(Submission, MixingBehavior)>>,
     first_unfinished_slot: u64,
@@ -161,7 +163,8 @@ impl State {
         self.mixing.first_unfinished_slot = first_open_slot;
         let open_batches = self.mixing.batches.split_off(&first_open_slot);
         for (slot, records) in std::mem::replace(&mut self.mixing.batches, open_batches) {
-            let cover = ManifestEntry { mailbox: 0, position: 0, fingerprint: [0; _] };
+            let salt = (!self.mixing.has_unsalted_manifests).then(|| ManifestSalt::derive(&[]));
+            let cover = ManifestEntry::new(self.mixing.cover_mailbox, 0, &Digest([0; 32]), salt);
             let mut entries = vec![cover; self.mixing.cover_counts.0];
             let mut forged_entries = Vec::new();
             for (submission, behavior) in records {
@@ -171,19 +174,17 @@ impl State {
                 let position = self.append_record(submission.log, submission.record);
                 let (mailbox, id) = (submission.log.mailbox, submission.compute_id());
                 let count = if behavior == MixingBehavior::RepeatFingerprint { 2 } else { 1 };
-                entries
-                    .extend((0..count).map(|it| ManifestEntry::new(mailbox, position + it, &id)));
+                entries.extend(
+                    (0..count).map(|it| ManifestEntry::new(mailbox, position + it, &id, salt)),
+                );
                 if behavior == MixingBehavior::ForgeFingerprint {
-                    forged_entries.push(ManifestEntry::new(mailbox, position + 1, &id));
+                    forged_entries.push(ManifestEntry::new(mailbox, position + 1, &id, salt));
                 }
             }
             entries.extend(vec![cover; self.mixing.cover_counts.1]);
             let log = get_manifest_log(self.get_slot(slot).period);
             for (index, entries) in [(0, entries), (1, forged_entries)] {
-                let (batch, parts) =
-                    (BatchId { slot, index }, entries.chunks(MANIFEST_PART_ENTRY_COUNT));
-                let parts =
-                    parts.map(|entries| ManifestPart { batch, entries: entries.to_vec() }.encode());
+                let parts = ManifestPart::encode_entries(BatchId { slot, index }, &entries);
                 self.ledger.logs.entry(log).or_default().extend(parts);
             }
         }

@@ -26,8 +26,9 @@ pub use self::{encoded::Encoded, operations::*, servers::*, votes::*, writer::Hi
 use crate::trace;
 
 /// Version 2 adds the `votes` and `invalid_block` lines, and the samples' `disk_bytes`. Version 3
-/// adds the `phone` lines. In version 4 the servers mix, and it adds the `batch` lines.
-pub const HISTORY_VERSION: u32 = 4;
+/// adds the `phone` lines. In version 4 the servers mix, and it adds the `batch` lines. In
+/// version 5 their entries have a salt.
+pub const HISTORY_VERSION: u32 = 5;
 const FIRST_SERVER_MIXING_VERSION: u32 = 4;
 /// In lines.
 const PARSE_BATCH_SIZE: usize = 8192;

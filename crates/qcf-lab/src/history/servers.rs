@@ -3,7 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use qcf_protocol::{Digest, LogId, ServerIndex, mixing::ManifestEntry};
+use qcf_protocol::{
+    Digest, LogId, ServerIndex,
+    mixing::{Fingerprint, ManifestEntry},
+};
 use serde::{Deserialize, Serialize};
 
 use super::Encoded;
@@ -136,5 +139,26 @@ pub struct BatchEntry {
     pub envelope_count: Option<u64>,
     /// The period of its records.
     pub period: u32,
+    #[serde(deserialize_with = "deserialize_manifest")]
     pub manifest: Encoded<Vec<ManifestEntry>>,
+}
+
+fn deserialize_manifest<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Encoded<Vec<ManifestEntry>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum StoredManifest {
+        Current(Encoded<Vec<ManifestEntry>>),
+        Version4(Encoded<Vec<(u16, u32, [u8; 4])>>),
+    }
+    let convert_entry = |(mailbox, position, prefix)| ManifestEntry {
+        mailbox,
+        position,
+        fingerprint: Fingerprint::Unsalted(prefix),
+    };
+    Ok(match StoredManifest::deserialize(deserializer)? {
+        StoredManifest::Current(entries) => entries,
+        StoredManifest::Version4(it) => Encoded(it.0.into_iter().map(convert_entry).collect()),
+    })
 }

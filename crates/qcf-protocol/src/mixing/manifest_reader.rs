@@ -7,7 +7,7 @@ use super::{
     get_manifest_log,
 };
 use crate::{
-    Network, VerifiedCheckpoint, VerifiedHead, VerifiedPage, VerifyError,
+    Network, Record, VerifiedCheckpoint, VerifiedHead, VerifiedPage, VerifyError,
     error::require,
     read::{MAX_STREAM_RECORD_COUNT, RangeRequest, align_position},
 };
@@ -108,11 +108,15 @@ impl Manifest {
         &self.0.view
     }
 
-    /// Returns each part with the page that holds it.
-    pub(super) fn list_parts(&self) -> impl Iterator<Item = (ManifestPart, &VerifiedPage)> {
+    /// Returns each part with its record and the page that holds that.
+    pub(super) fn list_parts(
+        &self,
+    ) -> impl Iterator<Item = (ManifestPart, &Record, &VerifiedPage)> {
         let parts = self.0.pages.iter().flat_map(|page| {
-            page.get_records().iter().map(move |record| (ManifestPart::decode(record), page))
+            page.get_records()
+                .iter()
+                .map(move |record| (ManifestPart::decode(record), record, page))
         });
-        parts.filter(|(part, _)| self.0.batches.contains(&part.batch))
+        parts.filter(|(part, ..)| self.0.batches.contains(&part.batch))
     }
 }

@@ -20,7 +20,9 @@ pub use envelope::{
     ENVELOPE_RECORD_COUNT, Envelope, EnvelopeContent, EnvelopeSubmission, SlotKey, StoredEnvelope,
     WorkBeacon,
 };
-pub use manifest::{Fingerprint, MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart};
+pub use manifest::{
+    Fingerprint, MANIFEST_PART_ENTRY_COUNT, ManifestEntry, ManifestPart, ManifestSalt,
+};
 pub use manifest_progress::{ManifestProgress, ManifestQuery};
 pub use manifest_reader::{Manifest, ManifestReader, ManifestState};
 pub use message::{

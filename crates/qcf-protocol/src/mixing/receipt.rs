@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_mixnet::{EncryptionKey, RowOpening};
 
 use super::{
-    BatchId, EnvelopeProof, ManifestEntry, ManifestPart, MixingError, MixingProof, MixingSlot,
-    SlotKey, get_manifest_log,
+    BatchId, EnvelopeProof, ManifestPart, MixingError, MixingProof, MixingSlot, SlotKey,
+    get_manifest_log,
 };
 use crate::{
     Checkpoint, Digest, HeadProof, Network, Page, Record, SavedProof, VerifiedCheckpoint,
@@ -59,8 +59,8 @@ impl ManifestProof {
         let (part, id) =
             (ManifestPart::decode(&self.part), compute_record_id(log, &record.hash_leaf()));
         let is_listed =
-            |it: &ManifestEntry| it.matches(log.mailbox, &id) && u64::from(it.position) == position;
-        require(part.entries.iter().any(is_listed), MixingError::RecordNotListed)?;
+            part.find_entries(log.mailbox, &id).any(|it| position == it.position.into());
+        require(is_listed, MixingError::RecordNotListed)?;
         let is_finished = part.batch < view.get_view().first_unfinished_batch;
         require(is_finished, MixingError::WrongStep { batch: part.batch })?;
         let slot = network.get_mixing_slot(part.batch.slot)?;

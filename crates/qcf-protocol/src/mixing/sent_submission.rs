@@ -15,6 +15,10 @@ use crate::{
     error::require, record::compute_record_id,
 };
 
+/// Among this many fingerprints of 4 bytes, one matches a record that never arrived for one in 2^24 senders.
+/// In a busier mailbox, a match proves nothing to a sender without an acceptance.
+const MAX_UNSALTED_COUNT: usize = 256;
+
 /// The records of one submission, in the order of their envelopes. A block takes all or none.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SentSubmission {
@@ -29,7 +33,7 @@ pub enum ManifestMatch {
     Saved(Box<SavedProof>),
     /// The record will never appear.
     Absent,
-    /// Two records of its mailbox have its fingerprint, so only the mailbox tells its position.
+    /// Another record of its mailbox has its fingerprint, or may have, so only the mailbox tells its position.
     Ambiguous,
 }
 
@@ -117,23 +121,28 @@ impl SentSubmission {
         let SentRecord { slot, mailbox, record, key, ref randomizer } = self.records[index];
         let log = LogId { period: slot.period, mailbox };
         let id = compute_record_id(log, &record.hash_leaf());
-        // Whoever has seen the record can forge its fingerprint, but only in a later batch. So the first
-        // batch that lists it is the only one whose entries nobody has chosen with knowledge of it.
+        // Whoever has seen the record can forge its unsalted fingerprint, but only in a later batch. So the
+        // first batch that lists it is the only one whose entries nobody has chosen with knowledge of it.
         let mut batch = self.acceptance.as_ref().map(|(batches, _)| batches[index]);
         let (mut positions, mut last_match) = (BTreeSet::new(), None);
-        for (part, page) in manifest.list_parts() {
+        let mut unsalted_count = 0;
+        for (part, part_record, page) in manifest.list_parts() {
             if batch.is_some_and(|batch| batch != part.batch) {
                 continue;
             }
-            for entry in part.entries.iter().filter(|entry| entry.matches(mailbox, &id)) {
+            let unsalted = part.entries.iter().filter(|it| it.fingerprint.get_salt().is_none());
+            unsalted_count += unsalted.filter(|it| u32::from(it.mailbox) == mailbox).count();
+            for entry in part.find_entries(mailbox, &id) {
                 // A batch that was started again lists a record twice, at one position.
                 positions.insert(entry.position);
                 batch = Some(part.batch);
-                last_match = Some((entry.position, part.encode(), page));
+                last_match = Some((entry.position, *part_record, page));
             }
         }
         let Some((position, part, page)) = last_match else { return ManifestMatch::Absent };
-        let Some(proof) = page.find_receipt(&part).filter(|_| positions.len() == 1) else {
+        let is_certain =
+            positions.len() == 1 && (self.is_accepted() || unsalted_count <= MAX_UNSALTED_COUNT);
+        let Some(proof) = page.find_receipt(&part).filter(|_| is_certain) else {
             return ManifestMatch::Ambiguous;
         };
         let envelope = self.acceptance.clone().map(|(_, mut acceptance)| OpenedEnvelope {

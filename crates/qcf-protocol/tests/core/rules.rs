@@ -71,10 +71,11 @@ fn a_query_names_the_mailbox_of_the_latest_layout_that_has_begun() {
 #[test]
 fn a_certified_header_of_another_protocol_version_is_refused() {
     let (test, proof) = create_receipt();
-    let header = Header { version: proof.checkpoint.header.version + 1, ..proof.checkpoint.header };
+    let header =
+        Header { version: qcf_protocol::constants::HEADER_VERSION + 1, ..proof.checkpoint.header };
     assert_refused(
         test.certify(header).verify(&test.network),
-        VerifyError::Mismatch { field: Field::HeaderVersion, actual: 2, expected: 1 },
+        VerifyError::OutOfRange { field: Field::HeaderVersion, value: 3, min: 1, max: 2 },
     );
 }
 

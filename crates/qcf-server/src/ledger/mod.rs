@@ -47,6 +47,8 @@ pub use summary::Summary;
 pub struct Ledger {
     /// The digest of the last block, or the network id before the first.
     pub digest: Digest,
+    /// The version of the last block's header, whose rules apply.
+    pub version: u8,
     pub epoch: u64,
     pub view: u64,
     pub height: u64,
@@ -81,6 +83,7 @@ impl Ledger {
     pub fn create_genesis(network: &Network) -> Self {
         Self {
             digest: *network.get_id(),
+            version: qcf_protocol::constants::HEADER_VERSION,
             epoch: 0,
             view: 0,
             height: 0,
@@ -176,7 +179,9 @@ impl Ledger {
                     .map(|()| ProofContext::Roster);
             }
             Transaction::ReshareStep(signed) => {
-                return reshares.check_step(network, signed).map(ProofContext::Reshare);
+                return reshares
+                    .check_step(network, self.version, signed)
+                    .map(ProofContext::Reshare);
             }
             Transaction::Handover(change) => reshares.check_handover(change)?,
             _ => {}

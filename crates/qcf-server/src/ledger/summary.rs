@@ -180,6 +180,7 @@ impl Summary {
         let (beacon_proof, mixing_proof) = self.control.create_proofs();
         Ok(Ledger {
             digest: header.compute_digest(),
+            version: header.version,
             epoch: header.epoch,
             view: header.view,
             height: header.height,

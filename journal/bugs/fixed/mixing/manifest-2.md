@@ -19,8 +19,9 @@ The same 4 bytes could give a wrong answer. A sender without an acceptance looks
 
 **Cost.** At 32 kbit/s, beside a fetch, a sync adds one chunk of a manifest. A quiet day's receipt now takes up to 24 syncs there, and took 16. The test of that had the literal 16, and now has the number of chunks.
 
-**A sender who grinds.** She cannot aim at another's record, which is unknown until its batch has closed ([manifest-1](../client/manifest-1.md)). Blind records of hers only fill a batch, whose size the figures
-above assume. Two records of her own collide after 2^32 hashes. Both are delivered, and she can claim the position of either in a receipt, which still proves that exactly her record is saved.
-A record that matches any entry of a desk's full batch takes 2^49 hashes, so `qcf receipt export` still refuses a receipt without its envelope.
+**A sender who grinds** could still collide two records of her own in 2^32 hashes, so the fingerprint also has a salt ([position-1](position-1.md)).
 
-**Test.** `records_of_ten_full_batches_in_one_mailbox_have_distinct_fingerprints`. Its records have 10 collisions of 4 bytes. The two receipts of version 3 in `vectors/` are from new local clusters.
+**The first fix broke what was stored.** It changed the entry in place. A server then failed to execute its own block log and exited at every start, receipts became invalid, and a client called a delivered note
+refused. Model-run tests of the upgrade showed all three. A part now says which kind it is, and the [header's version](../../../decisions/header-version.md) says which kind a block appends.
+
+**Tests.** `records_of_ten_full_batches_in_one_mailbox_have_distinct_fingerprints`, whose records have 10 collisions of 4 bytes. `fixtures/0dcaf61f` and the unchanged `vectors/manifest-receipt.bin` have the earlier kind.

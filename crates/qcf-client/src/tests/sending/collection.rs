@@ -325,6 +325,34 @@ async fn forged_fingerprint_in_a_later_batch_changes_neither_the_requests_nor_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn unsalted_fingerprint_in_a_busy_mailbox_proves_nothing_without_an_acceptance() {
+    let overload = MixingBehavior::RejectUpload(qcf_protocol::Rejection::Overloaded);
+    for (behavior, is_unsalted, cover_count, is_saved) in [
+        (overload, true, 1000, false),
+        (overload, true, 10, true),
+        (overload, false, 1000, true),
+        (MixingBehavior::Honest, true, 1000, true),
+    ] {
+        let simulation = Simulation::with_slots(4, SLOT_S);
+        let user = User::new(&simulation);
+        simulation.set_mixing_behavior(behavior);
+        let _ = send_without_waiting(&user).await;
+        let mailbox = user.get_profile().list_outbox().unwrap()[0].submission.log.mailbox;
+        {
+            let mixing = &mut simulation.lock().mixing;
+            (mixing.cover_counts.0, mixing.cover_mailbox) = (cover_count, mailbox);
+            mixing.has_unsalted_manifests = is_unsalted;
+        }
+        simulation.advance_time(2 * qcf_protocol::mixing::WORK_LIFETIME_MS);
+        match resolve_status(&user).await {
+            SendStatus::Saved(_) if is_saved => {}
+            SendStatus::Unresolvable if !is_saved => {}
+            status => panic!("{behavior:?}, {is_unsalted}, {cover_count}: {status:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn relay_that_withholds_the_epoch_of_a_receipt_only_delays_it() {
     let simulation = Simulation::with_slots(4, SLOT_S);
     let user = User::new(&simulation);

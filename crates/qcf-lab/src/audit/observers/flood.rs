@@ -1,15 +1,12 @@
 //! The observer's own records in the suspects' mailboxes. He recognizes them in the manifests, where they
 //! would show any order that the hops had kept, and any cover that they had displaced.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use qcf_client::Core;
-use qcf_protocol::{
-    mixing::{Fingerprint, ManifestEntry},
-    record::compute_record_id,
-};
+use qcf_protocol::{Digest, mixing::ManifestEntry, record::compute_record_id};
 
 use crate::{
     cover_pool::CoverPool,
@@ -19,8 +16,8 @@ use crate::{
 pub struct Flood {
     sender: Sender,
     cover: CoverPool,
-    /// Of the records that he has sent, by mailbox.
-    fingerprints: Mutex<HashSet<(u16, Fingerprint)>>,
+    /// Of the records that he has sent, by slot and mailbox.
+    record_ids: Mutex<HashMap<(u64, u32), Vec<Digest>>>,
 }
 
 impl Flood {
@@ -28,12 +25,13 @@ impl Flood {
         Self {
             sender: Sender::new(core),
             cover: CoverPool::generate(),
-            fingerprints: Mutex::default(),
+            record_ids: Mutex::default(),
         }
     }
 
-    pub fn has_entry(&self, entry: &ManifestEntry) -> bool {
-        self.fingerprints.lock().contains(&(entry.mailbox, entry.fingerprint))
+    pub fn has_entry(&self, slot: u64, entry: &ManifestEntry) -> bool {
+        let (record_ids, mailbox) = (self.record_ids.lock(), entry.mailbox.into());
+        record_ids.get(&(slot, mailbox)).into_iter().flatten().any(|id| entry.matches(mailbox, id))
     }
 
     pub async fn submit_record(&self, mailbox: u32) -> Result<()> {
@@ -41,8 +39,8 @@ impl Flood {
         let plan = plan_send(&operation).await?;
         let slot = plan.list_slots()[0];
         let (log, record) = self.cover.create_record(slot.period, slot.expiry_s, mailbox);
-        let entry = ManifestEntry::new(mailbox, 0, &compute_record_id(log, &record.hash_leaf()));
-        self.fingerprints.lock().insert((entry.mailbox, entry.fingerprint));
+        let id = compute_record_id(log, &record.hash_leaf());
+        self.record_ids.lock().entry((slot.number, mailbox)).or_default().push(id);
         self.sender.submit_envelope(&operation, &mut PendingSend::seal(plan, (log, record))).await
     }
 }

@@ -134,7 +134,7 @@ impl Setup<'_> {
         let indexes =
             (0..entries.len()).filter(|&index| u32::from(entries[index].mailbox) == trial.mailbox);
         let (own, others): (Vec<_>, Vec<_>) =
-            indexes.partition(|&index| self.flood.has_entry(&entries[index]));
+            indexes.partition(|&index| self.flood.has_entry(trial.batch.slot, &entries[index]));
         // Slices are appended in any order, and only the last has fewer rows.
         let remainders = [0, entries.len()].map(|offset| (input_index + offset) % SLICE_ROW_COUNT);
         let measure_distance = |index: &usize| {

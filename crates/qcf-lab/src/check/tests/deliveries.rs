@@ -2,7 +2,7 @@
 
 use qcf_protocol::{
     Parameters, Schedule, SlotSettings,
-    mixing::ManifestEntry,
+    mixing::{ManifestEntry, ManifestSalt},
     record::compute_record_id,
     testing::{START_MS, TestNetwork},
 };
@@ -42,7 +42,8 @@ fn create_batch(history: &mut History) -> BatchEntry {
     let log = history.get_log();
     let records = history.get_records().iter().zip(0..);
     let entries = records.map(|(record, position)| {
-        ManifestEntry::new(log.mailbox, position, &compute_record_id(log, &record.hash_leaf()))
+        let id = compute_record_id(log, &record.hash_leaf());
+        ManifestEntry::new(log.mailbox, position, &id, Some(ManifestSalt::derive(&[])))
     });
     let manifest = Encoded(entries.collect());
     BatchEntry { slot: SLOT, index: 0, envelope_count: Some(2), period: 0, manifest }
@@ -125,7 +126,7 @@ fn manifest_that_differs_from_the_logs_violates_p10() {
     let repeat = |batch: BatchEntry| vec![BatchEntry { index: 1, ..batch.clone() }, batch];
     expect_violation("two batches list position 0", |_| {}, repeat);
     let alter = |mut batch: BatchEntry| {
-        batch.manifest.0[2].fingerprint[0] ^= 1;
+        batch.manifest.0[2].fingerprint = batch.manifest.0[1].fingerprint;
         vec![batch]
     };
     expect_violation("lists another record", |_| {}, alter);

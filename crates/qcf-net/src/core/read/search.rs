@@ -1,8 +1,8 @@
 //! Finding a record in a mailbox log.
 //!
-//! A block holds a record no later than its expiry, and no earlier than one maximum lifetime before
-//! it. The expiries in verified pages therefore bound the time of each position. Only a record with
-//! its period's last expiry can come later, and no record of its log has a later expiry.
+//! A block holds a record no earlier than one maximum lifetime before its expiry, and one with work of its
+//! own no later than that expiry. The expiries in verified pages therefore bound the search for it. A mixed
+//! record waits for its batch, however long that takes, so its search ends only with the log.
 
 use std::ops::ControlFlow;
 
@@ -48,10 +48,11 @@ impl Operation {
             let FetchEvent::Page(page) = event else { return ControlFlow::Continue(()) };
             receipt = page.find_receipt(record);
             // Such a record was agreed after the expiry, and so was every record behind it.
-            has_passed_expiry = page
-                .get_records()
-                .iter()
-                .any(|other| !other.is_expired(expiry_ms + lifetime_ms + 1));
+            has_passed_expiry = submission.work.is_some()
+                && page
+                    .get_records()
+                    .iter()
+                    .any(|other| !other.is_expired(expiry_ms + lifetime_ms + 1));
             if receipt.is_some() || has_passed_expiry {
                 return ControlFlow::Break(());
             }

@@ -12,7 +12,7 @@ use qcf_protocol::{
     Block, Body, Config, Digest, Header, LogId, Network, Record, RecordGroup, Submission,
     VerifyError,
     archive::is_archive,
-    constants::{MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT, PROTOCOL_VERSION},
+    constants::{HEADER_VERSION, MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT},
     error::{Field, require, require_digest, require_increase, require_range},
     parameters::LegacyAllowances,
     pass::compute_group_id,
@@ -91,7 +91,8 @@ pub fn execute_block(
     find_position: impl Fn(&RecordKey, u32) -> Option<u64>,
 ) -> Result<Executed, Invalid> {
     let is_included = |key: &RecordKey, expiry_s| find_position(key, expiry_s).is_some();
-    let mut executor = Executor::new(network, parent, block.header.view, block.header.time_ms)?;
+    let Header { version, view, time_ms, .. } = block.header;
+    let mut executor = Executor::with_version(network, parent, version, view, time_ms)?;
     for submission in &block.body.submissions {
         let RecordHashes { id, leaf } = RecordHashes::new(submission.log, &submission.record);
         let key = to_record_key(&id);
@@ -111,7 +112,7 @@ pub fn execute_block(
     }
     let (mut header, next_config) = executor.create_header(&block.body)?;
     // A block log may be older than release deadlines. No honest server votes for such a block.
-    let (control, time_ms) = (&mut executor.ledger.control, header.time_ms);
+    let control = &mut executor.ledger.control;
     let has_legacy_pass_expiry = header.control_digest != block.header.control_digest
         && control.remove_expired_slots(network, |slot| slot.get_expiry_ms() < time_ms);
     if has_legacy_pass_expiry {
@@ -164,7 +165,19 @@ impl<'a> Executor<'a> {
         view: u64,
         time_ms: u64,
     ) -> Result<Self, Invalid> {
+        Self::with_version(network, parent, HEADER_VERSION, view, time_ms)
+    }
+
+    /// Like [`Self::new`], under the rules of the header version `version`.
+    pub fn with_version(
+        network: &'a Network,
+        parent: &Ledger,
+        version: u8,
+        view: u64,
+        time_ms: u64,
+    ) -> Result<Self, Invalid> {
         let config = network.get_config();
+        require_range(Field::HeaderVersion, version, 1..=HEADER_VERSION)?;
         let parent_view = if parent.epoch == config.epoch { parent.view } else { 0 };
         require(
             parent.config_digest == config.compute_digest(),
@@ -180,6 +193,7 @@ impl<'a> Executor<'a> {
             parent.get_period(period).cloned().unwrap_or_else(create_state)
         };
         let mut ledger = Ledger {
+            version,
             epoch: config.epoch,
             view,
             height: parent.height + 1,
@@ -394,7 +408,7 @@ impl<'a> Executor<'a> {
         self.ledger.update_mixing_tables(self.network);
         let ledger = &self.ledger;
         let header = Header {
-            version: PROTOCOL_VERSION,
+            version: ledger.version,
             epoch: ledger.epoch,
             view: ledger.view,
             height: ledger.height,

@@ -6,9 +6,9 @@ use qcf_protocol::{
     Change, ChangeError, LogId, Record,
     error::{Field, require, require_range},
     mixing::{
-        EnvelopeSubmission, MANIFEST_PART_ENTRY_COUNT, MAX_BLOCK_TRANSACTION_COUNT,
-        MAX_BLOCK_TRANSACTIONS_SIZE, ManifestEntry, ManifestPart, MixingError, SliceResult,
-        StoredEnvelope, TableKind, Transaction, get_manifest_log,
+        EnvelopeSubmission, MAX_BLOCK_TRANSACTION_COUNT, MAX_BLOCK_TRANSACTIONS_SIZE,
+        ManifestEntry, ManifestPart, ManifestSalt, MixingError, SliceResult, StoredEnvelope,
+        TableKind, Transaction, get_manifest_log,
     },
     registration::{MAX_BLOCK_REVOCATION_COUNT, RevocationError},
 };
@@ -113,23 +113,26 @@ impl Executor<'_> {
     ) {
         let (network, time_ms) = (self.network, self.ledger.time_ms);
         let slot = self.get_mixing_mut().add_slice(network, time_ms, result);
+        let get_log = |mailbox| LogId { period: slot.period, mailbox };
+        let hashes =
+            result.records.iter().map(|(it, record)| RecordHashes::new(get_log(*it), record));
+        let hashes = Vec::from_iter(hashes);
+        let salt = (self.ledger.version > 1)
+            .then(|| ManifestSalt::derive(&Vec::from_iter(hashes.iter().map(|it| it.id))));
         let mut entries = Vec::with_capacity(result.records.len());
-        for &(mailbox, record) in &result.records {
-            let log = LogId { period: slot.period, mailbox };
-            let hashes = RecordHashes::new(log, &record);
-            let key = (hashes.get_key(), slot.expiry_s);
+        for (&(mailbox, record), hashes) in result.records.iter().zip(hashes) {
+            let (log, key) = (get_log(mailbox), (hashes.get_key(), slot.expiry_s));
             let position = self.find_position(&key, &find_position).unwrap_or_else(|| {
                 let position = self.push_leaf(log, hashes.leaf, Some(key));
                 self.derived_appends.push(Append { log, record, position, key: Some(key) });
                 position
             });
-            entries.push(ManifestEntry::new(mailbox, position, &hashes.id));
+            entries.push(ManifestEntry::new(mailbox, position, &hashes.id, salt));
         }
         let log = get_manifest_log(slot.period);
         self.create_missing_table(log.period);
-        for entries in entries.chunks(MANIFEST_PART_ENTRY_COUNT) {
-            let part = ManifestPart { batch: result.get_batch(), entries: entries.to_vec() };
-            self.append_derived(log, part.encode(), None);
+        for part in ManifestPart::encode_entries(result.get_batch(), &entries) {
+            self.append_derived(log, part, None);
         }
     }
 

@@ -70,11 +70,14 @@ impl Attempt {
     }
 
     pub fn takes_dealing(&self, current: &Roster, dealer: ServerIndex) -> bool {
+        self.lacks_dealing(current, dealer) && !self.excludes_dealer(current, dealer)
+    }
+
+    fn lacks_dealing(&self, current: &Roster, dealer: ServerIndex) -> bool {
         self.number > 0
             && self.dealings.len() < current.get_quorum()
             && !self.dealings.contains_key(&dealer)
             && !self.rejections.contains_key(&dealer)
-            && !self.excludes_dealer(current, dealer)
     }
 
     /// Rosters that are too large for proofs cannot identify a false dealing. So every other attempt, from the
@@ -142,6 +145,7 @@ impl Attempt {
     pub(super) fn check_step(
         &self,
         current: &Roster,
+        header_version: u8,
         signed: &SignedReshareStep,
     ) -> Result<ReshareContext, VerifyError> {
         let (server, index) = (signed.server, usize::from(signed.server));
@@ -157,6 +161,7 @@ impl Attempt {
                     current.members.iter().map(|it| it.signing_key).chain(announced_keys);
                 self.takes_announcement(server) && keys.all(|key| key != *signing_key)
             }
+            ReshareStep::Dealing(_) if header_version == 1 => self.lacks_dealing(current, server),
             ReshareStep::Dealing(_) => self.takes_dealing(current, server),
             ReshareStep::Rejection { dealer, dealing_digest } => {
                 self.reshare.has_proofs

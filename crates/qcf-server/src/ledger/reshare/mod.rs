@@ -103,11 +103,12 @@ impl Reshares {
     pub(super) fn check_step(
         &self,
         network: &Network,
+        header_version: u8,
         signed: &SignedReshareStep,
     ) -> Result<ReshareContext, VerifyError> {
         let attempt = self.find_attempt().filter(|attempt| attempt.reshare.id == signed.attempt_id);
         let attempt = attempt.ok_or(ChangeError::WrongReshareStep)?;
-        attempt.check_step(&network.get_config().roster, signed)
+        attempt.check_step(&network.get_config().roster, header_version, signed)
     }
 
     /// Checks that a roster without endorsements is the result of the pending reshare.

@@ -5,7 +5,7 @@ use qcf_mixnet::KEY_COUNT;
 use qcf_protocol::{
     Handover, Proposal,
     change::reshare::{Announcement, ReshareStep, permits_proofs},
-    constants::MAX_SERVER_COUNT,
+    constants::{HEADER_VERSION, MAX_SERVER_COUNT},
     mixing::{Transaction, get_threshold},
     registration::{MAX_REVOCATION_COUNT, RevocationEntry},
     testing::{START_MS, TestNetwork},
@@ -115,7 +115,7 @@ impl Fixture {
 
     fn post_signed(&mut self, signed: &SignedReshareStep) -> Result<(), VerifyError> {
         let network = &self.test.network;
-        self.reshares.check_step(network, signed)?.verify(network, signed)?;
+        self.reshares.check_step(network, HEADER_VERSION, signed)?.verify(network, signed)?;
         self.reshares.add_step(network, self.time_ms, signed);
         Ok(())
     }
@@ -312,7 +312,11 @@ fn departing_server_cannot_deal_in_every_other_attempt_of_a_roster_without_proof
             fixture.advance_time(grace_count);
             let [continuing, departing] = [0, 54].map(|dealer| fixture.create_dealing(dealer));
             fixture.post_step(0, continuing).unwrap();
-            fixture.post_step(54, departing).is_ok()
+            let identity = &fixture.test.servers[54].identity_key;
+            let signed = departing.sign(fixture.get_attempt().reshare.id, 54, identity);
+            // A stored block of version 1 can hold it in any attempt.
+            fixture.reshares.check_step(&fixture.test.network, 1, &signed).unwrap();
+            fixture.post_signed(&signed).is_ok()
         });
         assert_eq!(results, expected_results, "{server_count} servers");
     }

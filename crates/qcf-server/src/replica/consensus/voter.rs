@@ -8,7 +8,10 @@
 use std::sync::Arc;
 
 use qcf_consensus::Slot;
-use qcf_protocol::{Block, Digest, Network, constants::MAX_CLOCK_LEAD_MS};
+use qcf_protocol::{
+    Block, Digest, Network,
+    constants::{HEADER_VERSION, MAX_CLOCK_LEAD_MS},
+};
 
 use super::{
     candidate::{Candidate, Payload},
@@ -81,6 +84,8 @@ pub enum Refusal {
     LegacyChange,
     #[error("the block drops a slot's pass count before its release deadline")]
     LegacyPassExpiry,
+    #[error("the block's header has version {version}, and new blocks have {HEADER_VERSION}")]
+    LegacyHeader { version: u8 },
     #[error("a record's work, a group's pass or a transaction's proof is invalid")]
     InvalidProof,
     #[error(transparent)]
@@ -145,6 +150,9 @@ impl Voter {
         match chain.execute_branch(&epoch.network, digest).map(|mut branch| branch.blocks.pop()) {
             Ok(Some(executed)) if executed.has_legacy_pass_expiry => {
                 Some(VoterAction::Refuse(Refusal::LegacyPassExpiry))
+            }
+            Ok(Some(_)) if block.header.version < HEADER_VERSION => {
+                Some(VoterAction::Refuse(Refusal::LegacyHeader { version: block.header.version }))
             }
             Ok(Some(executed)) => self.check_proofs(executed, epoch, known),
             // The block is committed already.
@@ -439,6 +447,19 @@ mod tests {
             (0, Err(Refusal::InvalidBlock(_)))
         ));
         assert!(meter.get_cost() < 100 * Work::VERIFICATION_COST);
+    }
+
+    #[test]
+    fn a_block_of_header_version_1_is_executed_and_gets_no_vote() {
+        let mut scenario = Scenario::new();
+        let (slot, digest) = scenario.propose_block(1, Vec::new());
+        let mut legacy_block = Block::clone(scenario.fixture.chain.get_block(&digest).unwrap());
+        legacy_block.header.version = 1;
+        let legacy_digest = scenario.fixture.chain.insert_block(Arc::new(legacy_block)).unwrap();
+        let expected = Err(Refusal::LegacyHeader { version: 1 });
+        assert_eq!(scenario.decide_vote((slot, legacy_digest)).1, expected);
+        let Fixture { chain, epoch, .. } = &mut scenario.fixture;
+        assert!(chain.execute_branch(&epoch.network, legacy_digest).is_ok());
     }
 
     #[test]
