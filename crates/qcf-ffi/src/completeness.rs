@@ -26,6 +26,9 @@ pub struct Completeness {
     /// Whether `list_devices` has every device that had registered by the last check.
     #[uniffi(default = false)]
     pub has_all_devices: bool,
+    /// Whether `key_status` is `Revoked` by this profile's own unfinished revocation.
+    #[uniffi(default = false)]
+    pub is_revoked_by_this_profile: bool,
 }
 
 /// How far one mailbox has been downloaded.
@@ -66,7 +69,7 @@ pub enum KeyStatus {
     },
     /// New requests cannot be read.
     Expired,
-    /// Another device revoked this one at this agreed time. It reads nothing that is sent to the address
+    /// A registration revoked this device at this agreed time. It reads nothing that is sent to the address
     /// until it registers again.
     Revoked {
         time_ms: u64,
@@ -112,6 +115,7 @@ impl From<qcf_client::Completeness> for Completeness {
         Self {
             is_complete: completeness.is_complete(),
             has_all_devices: completeness.has_all_devices(),
+            is_revoked_by_this_profile: completeness.is_revoked_by_this_profile,
             checked_time_ms: completeness.get_checked_time_ms(),
             next_sync_ms: completeness.get_next_sync_ms(),
             deadline_ms: completeness.get_deadline_ms(),

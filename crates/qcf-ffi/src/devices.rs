@@ -19,9 +19,12 @@ pub struct Device {
     /// The agreed time from which requests are readable by it, which is before its registration.
     #[uniffi(default = None)]
     pub keys_start_ms: Option<u64>,
-    /// Whether a later registration has revoked it. It then needs no warning.
+    /// Whether a later registration has revoked it. It then needs no warning, unless `may_have_later_keys`.
     #[uniffi(default = false)]
     pub is_revoked: bool,
+    /// Whether the revocation has cut off this profile too. Whoever holds the device may have made it.
+    #[uniffi(default = false)]
+    pub may_have_later_keys: bool,
 }
 
 #[uniffi::export]
@@ -37,6 +40,7 @@ impl Client {
             keys_start_ms: device.keys_start_ms,
             is_own: device.is_own,
             is_revoked: device.is_revoked,
+            may_have_later_keys: device.may_have_later_keys,
             is_this_profile: device.is_this_profile,
         };
         let devices = self.run_offline(|profile| Ok(profile.list_devices()?)).await?;

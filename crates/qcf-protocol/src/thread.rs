@@ -33,6 +33,11 @@ impl ReplyTag {
         Self(std::array::from_fn(|index| key[index]))
     }
 
+    /// Returns the tag that earlier builds sent: the start of the reply's id. It proves nothing.
+    pub fn from_reply_id(reply_id: &Digest) -> Self {
+        Self(std::array::from_fn(|index| reply_id.0[index]))
+    }
+
     /// Returns `None` if the note of `follow_up` left no room for a tag, or its sender set none.
     pub fn from_follow_up(follow_up: &Plaintext) -> Option<Self> {
         (follow_up.trailer != [0; TRAILER_SIZE]).then_some(Self(follow_up.trailer))

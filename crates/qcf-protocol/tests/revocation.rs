@@ -8,8 +8,8 @@ use qcf_protocol::{
     codec::encode,
     constants::DEFAULT_PERIOD_MS,
     registration::{
-        AddressDigests, CLAIM_LIFETIME_S, Claim, ClaimScope, Generation, MAX_REVOCATION_COUNT,
-        Revocation, RevocationEntry,
+        AddressDigests, CLAIM_LIFETIME_S, Claim, ClaimScope, Delegation, Generation,
+        MAX_REVOCATION_COUNT, OwnershipCertificate, Refusal, Revocation, RevocationEntry,
         RevocationError::{self, *},
         RevocationList, is_revoking_digest, list_generation_keys, to_seconds,
     },
@@ -169,14 +169,54 @@ fn price_rises_for_all_but_desks_and_half_of_the_list_stays_for_listed_addresses
     assert_eq!(encode(&create_list(MAX_REVOCATION_COUNT)).len(), 8 + 160 * 1024);
     let result = apply_claim(&test, &mut create_list(512), &create_claim(UNLISTED, 1, None));
     assert_eq!(result, Err(InsufficientWork { difficulty: 4 * DIFFICULTY }));
+}
 
-    let (list, mut generation) = (&mut create_list(4096), None);
-    for seed in 0..8 {
-        let claim = create_claim(DESK, seed, generation);
-        apply_claim(&test, list, &claim).unwrap();
-        generation = claim.get_key_generation();
+/// journal/bugs/fixed/revocation/revoke-quota-1.md
+#[test]
+fn entries_of_a_listed_address_end_its_discount_and_never_keep_it_from_revoking() {
+    let test = create_network();
+    for (address, first_price) in [(DESK, 2), (LISTED, 256)] {
+        let (mut list, mut prices) = (create_list(4096), Vec::new());
+        for seed in 0..20 {
+            prices.push(compute_price(&test.network, &list, address));
+            let revocation = create_revocation(&test, &create_claim(address, seed, None));
+            list.push_entry(revocation.to_entry().unwrap());
+        }
+        assert_eq!(prices, [[Some(first_price); 8].as_slice(), &[Some(256); 12]].concat());
     }
-    assert_eq!(compute_price(&test.network, list, DESK), None);
+}
+
+/// journal/bugs/open/revocation/revocation-price.md
+#[test]
+#[should_panic(expected = "the owner cannot revoke")]
+fn entries_of_strangers_never_keep_an_owner_from_revoking() {
+    let price = compute_price(&create_network().network, &create_list(4096), UNLISTED);
+    assert!(price.is_some(), "the owner cannot revoke");
+}
+
+#[test]
+fn delegation_needs_the_proof_key_and_after_the_block_a_certificate_of_the_same_claim() {
+    let (test, claim) = (create_network(), create_claim(LISTED, 1, None));
+    let (network, proof_key) = (&test.network, SigningKey::from_bytes(&[2; 32]));
+    let (mut list, delegation) =
+        (RevocationList::default(), Delegation::new(network, &claim, &proof_key));
+    assert_eq!(delegation.get_proof_claim(&claim), create_claim(LISTED, 2, None));
+    assert_eq!(delegation.verify(network, &list, &claim), Ok(()));
+    // A server has seen the delegation, and wants a token for its own key.
+    let other_claim = create_claim(LISTED, 3, None);
+    assert_eq!(delegation.verify(network, &list, &other_claim), Err(Refusal::InvalidDelegation));
+    let ordinary = Claim { scope: ClaimScope::default(), ..claim.clone() };
+    let result = Delegation::new(network, &ordinary, &proof_key).verify(network, &list, &ordinary);
+    assert_eq!(result, Err(Refusal::InvalidDelegation));
+
+    apply_claim(&test, &mut list, &claim).unwrap();
+    let [valid, other] = [&claim, &other_claim].map(|it| create_revocation(&test, it).certificate);
+    let forged = OwnershipCertificate { signature: other.signature, ..valid.clone() };
+    let verify = |certificate| {
+        Delegation { certificate, ..delegation.clone() }.verify(network, &list, &claim)
+    };
+    assert_eq!([None, Some(other), Some(forged)].map(verify), [Err(Refusal::OtherGeneration); 3]);
+    assert_eq!(verify(Some(valid)), Ok(()));
 }
 
 #[test]

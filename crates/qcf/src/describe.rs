@@ -14,8 +14,10 @@ pub const WIPE_CAVEAT: &str = "Flash storage, snapshots and backups may keep cop
 const SHORT_ID_LENGTH: usize = 8;
 /// Too many digits to match by generating device keys.
 const DEVICE_ID_LENGTH: usize = 32;
-const REVOKED_DEVICE_TEXT: &str = "It is revoked, and opens no request that was sent after the \
-    revocation. It can still read and answer the earlier ones.";
+const REVOKED_DEVICE_TEXT: &str = "The keys of this registration are revoked, and open no request that \
+    was sent after the revocation. They can still read and answer the earlier ones.";
+const POSSIBLE_REVOKER_TEXT: &str = "This registration is revoked, but whoever made it may have \
+    registered again to revoke your devices, and then reads every request to this address.";
 pub const UNKNOWN_DEVICE_ADVICE: &str = "If it is yours or a colleague's, its own list of devices \
     shows the same id, also after a renewal, which adds one. If not, secure the email account, and then revoke it.";
 
@@ -94,8 +96,8 @@ pub fn describe_warning(warning: &Warning) -> String {
 }
 
 /// `action` is the imperative that tells the user to register.
-pub fn describe_key_status(status: KeyStatus, action: &str) -> Option<String> {
-    match status {
+pub fn describe_key_status(completeness: &Completeness, action: &str) -> Option<String> {
+    match completeness.key_status? {
         KeyStatus::Expiring { end_ms } => Some(format!(
             "The keys of this profile run out at {}. {action} again before then.",
             format_time(end_ms)
@@ -103,10 +105,17 @@ pub fn describe_key_status(status: KeyStatus, action: &str) -> Option<String> {
         KeyStatus::Expired => Some(format!(
             "The keys of this profile have run out, so new requests cannot be read. {action} again."
         )),
+        KeyStatus::Revoked { time_ms } if completeness.is_revoked_by_this_profile => Some(format!(
+            "This profile began to revoke the other devices at {}, and reads nothing that is sent to the \
+             address until it has its new keys. If that has stopped, revoke them again, and what has been \
+             sent meanwhile arrives.",
+            format_minute(time_ms)
+        )),
         KeyStatus::Revoked { time_ms } => Some(format!(
-            "Another device revoked this one at {}, so it reads nothing that is sent to the address. If \
-             that was you or a colleague: {action} again, and what has been sent meanwhile arrives. If \
-             not, someone else can read your mail: secure it, and then revoke the other devices.",
+            "Another device revoked this one at {}. That device reads every request to the address, and \
+             this one reads none. If that was you or a colleague: {action} again, and what has been \
+             sent meanwhile arrives. If not, someone else can read your mail: secure it, and then revoke \
+             the other devices.",
             format_minute(time_ms)
         )),
         KeyStatus::Valid => None,
@@ -149,7 +158,8 @@ pub fn describe_notice(message: &Message) -> Option<String> {
     let (device, time) = (message.device.as_ref()?, format_time(u64::from(time_s) * 1000));
     let label = describe_device(device);
     Some(if message.has_revoked_keys {
-        format!("A device registered this address at {time}: {label}. {REVOKED_DEVICE_TEXT}")
+        let text = describe_revoked_keys(message.may_have_later_keys && !is_own_device);
+        format!("A device registered this address at {time}: {label}. {text}")
     } else if is_own_device {
         format!("One of your devices registered the address at {time}: {label}.")
     } else if message.has_expired_keys {
@@ -184,13 +194,29 @@ pub fn describe_revoked_sender(message: &Message) -> Option<String> {
 /// Returns `None` for a device that the user knows, unless it is revoked.
 pub fn describe_exposure(device: &Device) -> Option<String> {
     if device.is_revoked {
-        return Some(REVOKED_DEVICE_TEXT.to_owned());
+        return Some(describe_revoked_keys(device.needs_warning()).to_owned());
     }
     let start = device.keys_start_ms.map_or("before it registered".to_owned(), format_minute);
     (!device.is_own).then(|| {
         format!(
             "Assume that it has read every request to this address since {start}, also those that \
              came before it registered or that you have deleted. It can answer them as you."
+        )
+    })
+}
+
+fn describe_revoked_keys(may_be_revoker: bool) -> &'static str {
+    if may_be_revoker { POSSIBLE_REVOKER_TEXT } else { REVOKED_DEVICE_TEXT }
+}
+
+/// Returns `None` unless another device has revoked this one. No list of devices then has that device.
+pub fn describe_revoking_device(completeness: &Completeness) -> Option<String> {
+    let Some(KeyStatus::Revoked { time_ms }) = completeness.key_status else { return None };
+    (!completeness.is_revoked_by_this_profile).then(|| {
+        format!(
+            "It registered at {}, revoked all other devices, and reads every request to this address. Its \
+             id and name show once this device has registered again.",
+            format_minute(time_ms)
         )
     })
 }

@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, thread::ReplyTag};
 
-use super::{Entry, Message, StorageResult, Transaction, message_store::get_thread_tag};
+use super::{
+    Entry, Message, ReplyGeneration, StorageResult, Transaction, message_store::get_thread_tag,
+};
 use crate::{OutboxEntry, Recipient};
 
 /// What a follow-up answers, by the word of its sender.
@@ -49,7 +51,11 @@ impl Transaction<'_> {
             {
                 let session_key =
                     self.get::<OutboxEntry>(&sent.record_id)?.and_then(|it| it.session_key);
-                if session_key.is_some_and(|key| tag == Some(ReplyTag::new(&key))) {
+                // Anyone can compute the earlier tag, so it must not name a reply that proves a source.
+                if session_key.is_some_and(|key| tag == Some(ReplyTag::new(&key)))
+                    || (tag == Some(ReplyTag::from_reply_id(&sent.record_id))
+                        && self.get::<ReplyGeneration>(&sent.record_id)?.is_none())
+                {
                     return Ok(Some(AnsweredReply::Own(sent.record_id)));
                 }
                 answered_reply =

@@ -13,9 +13,9 @@ use zeroize::ZeroizeOnDrop;
 
 use super::{
     Device, Entry, Mailbox, Profile, ProfileError, ProfileErrorKind, StorageResult, Subscription,
-    Transaction, devices::compute_device_id,
+    Transaction, devices::compute_device_id, revocations::OwnGeneration,
 };
-use crate::{Error, InputError};
+use crate::{Error, InputError, register::RegisterError};
 
 /// The result of one registration.
 #[derive(Clone)]
@@ -53,9 +53,16 @@ struct GenerationKeys(Vec<(u32, Generation, Secret<96>)>);
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OwnClaim(Digest);
 
-/// A device key from an earlier release or from [`Profile::add_device_key`], whose claim is unknown.
+/// A device key from [`Profile::add_device_key`], whose claim is unknown.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct OwnDevice(ed25519::PublicKey);
+pub(super) struct OwnDevice(pub ed25519::PublicKey);
+
+/// A device key from an earlier release, whose claim is unknown but no later than `max_time_s`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct EarlierDeviceKey {
+    pub key: ed25519::PublicKey,
+    pub max_time_s: u32,
+}
 
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 struct Secret<const SIZE: usize>([u8; SIZE]);
@@ -89,6 +96,15 @@ impl Entry for OwnDevice {
 
     fn get_key(&self) -> Self::Key {
         self.0
+    }
+}
+
+impl Entry for EarlierDeviceKey {
+    const TABLE: &'static str = "earlier_device_key";
+    type Key = ed25519::PublicKey;
+
+    fn get_key(&self) -> Self::Key {
+        self.key
     }
 }
 
@@ -174,10 +190,15 @@ impl Profile {
         credential: &Credential,
         device_name: Option<&str>,
     ) -> Result<(), Error> {
-        let is_stored = self.write(|transaction| {
+        self.write(|transaction| {
             let previous = transaction.get::<Identity>(&())?;
             if previous.as_ref().is_some_and(|previous| previous.address != credential.address) {
-                return Ok(false);
+                return Ok(Err(InputError::OtherAddress.into()));
+            }
+            let claim = credential.certificate.get_claim(&credential.address);
+            // A call that was suspended before this commit must not replace a later revoking registration.
+            if device_name.is_some() && transaction.get_revocations()?.is_revoked(network, &claim) {
+                return Ok(Err(RegisterError::Superseded.into()));
             }
             transaction.store_network(network)?;
             let mut keys = previous.map(|previous| previous.keys).unwrap_or_default();
@@ -189,16 +210,12 @@ impl Profile {
                     .map(|(period, key)| (*period, Secret(*key.as_bytes()))),
             );
             let subscription =
-                transaction.get::<Subscription>(&Mailbox::Own)?.unwrap_or_else(|| {
-                    let claim = credential.certificate.get_claim(&credential.address);
-                    Subscription {
-                        first_promised_period: claim.get_period(network).saturating_sub(1),
-                        ..Subscription::new(Mailbox::Own, keys.keys().copied().min().unwrap_or(0))
-                    }
+                transaction.get::<Subscription>(&Mailbox::Own)?.unwrap_or_else(|| Subscription {
+                    first_promised_period: claim.get_period(network).saturating_sub(1),
+                    ..Subscription::new(Mailbox::Own, keys.keys().copied().min().unwrap_or(0))
                 });
             // The new keys may open periods that the last download left out.
             transaction.put(&Subscription { due_time_ms: None, ..subscription })?;
-            let claim = credential.certificate.get_claim(&credential.address);
             transaction.add_own_claim(&claim)?;
             let device = Device::from_own_claim(network, &claim, device_name.unwrap_or_default());
             transaction.store_own_device(&device)?;
@@ -217,21 +234,25 @@ impl Profile {
             })?;
             transaction.update_desk_subscriptions(&transaction.extend_network(network)?)?;
             transaction.summarize_revocations(network, &transaction.get_revocations()?)?;
-            Ok(true)
-        })?;
-        if is_stored { Ok(()) } else { Err(InputError::OtherAddress.into()) }
+            Ok(Ok(()))
+        })?
     }
 }
 
 impl Transaction<'_> {
     pub(crate) fn add_own_claim(&self, claim: &Claim) -> StorageResult<()> {
+        if let Some(generation) = claim.get_key_generation().filter(|_| claim.scope.is_revoking) {
+            self.put(&OwnGeneration(generation))?;
+        }
         self.put(&OwnClaim(compute_device_id(claim)))
     }
 
     pub(crate) fn is_own_claim(&self, claim: &Claim) -> StorageResult<bool> {
+        let earlier_key = self.get::<EarlierDeviceKey>(&claim.device_key)?;
+        let has_own_key = earlier_key.is_some_and(|it| claim.time_s <= it.max_time_s)
+            || self.get::<OwnDevice>(&claim.device_key)?.is_some();
         Ok(self.get::<OwnClaim>(&compute_device_id(claim))?.is_some()
-            || (claim.get_key_generation().is_none()
-                && self.get::<OwnDevice>(&claim.device_key)?.is_some()))
+            || (claim.get_key_generation().is_none() && has_own_key))
     }
 
     pub(crate) fn list_generation_keys(

@@ -35,6 +35,10 @@ pub struct Device {
     /// Whether a later registration has revoked it. It still opens what was sent before that.
     #[borsh(skip)]
     pub is_revoked: bool,
+    /// Whether it is revoked by a device that has also revoked this profile, and that the profile cannot
+    /// list. The same person may hold both, so a device that is not `is_own` still needs a warning.
+    #[borsh(skip)]
+    pub may_have_later_keys: bool,
 }
 
 /// The id of a registration by this profile whose notice has been delivered.
@@ -89,6 +93,11 @@ impl DeviceLabel {
 }
 
 impl Device {
+    /// Returns whether the user has not marked it as known, and its holder may read new requests.
+    pub fn needs_warning(&self) -> bool {
+        !self.is_own && (!self.is_revoked || self.may_have_later_keys)
+    }
+
     pub(crate) fn from_own_claim(network: &Network, claim: &Claim, name: &str) -> Self {
         Self {
             label: DeviceLabel::new(network, claim, name),
@@ -98,6 +107,7 @@ impl Device {
             is_this_profile: true,
             keys_start_ms: None,
             is_revoked: false,
+            may_have_later_keys: false,
         }
     }
 
@@ -115,6 +125,7 @@ impl Device {
             is_this_profile: is_own_device,
             keys_start_ms: None,
             is_revoked: false,
+            may_have_later_keys: false,
         })
     }
 
@@ -144,6 +155,7 @@ impl Device {
             device: Some(self.label),
             has_expired_keys: false,
             has_revoked_keys: self.is_revoked,
+            may_have_later_keys: self.may_have_later_keys,
             revoked_sender: None,
             reply_deadline_ms: None,
             is_read: true,
@@ -296,7 +308,7 @@ impl Transaction<'_> {
         self.list_devices()?
             .into_iter()
             .rev()
-            .filter(|it| !it.is_own && !it.is_revoked)
+            .filter(Device::needs_warning)
             .map(find_notice)
             .collect()
     }
@@ -308,9 +320,10 @@ impl Transaction<'_> {
         devices.retain(|it| it.last_period >= first_retained_period && Some(it) != latest.as_ref());
         devices.sort_by_key(|device| std::cmp::Reverse(device.time_ms));
         let revoked_ids = self.list_revoked_device_ids()?;
-        let mark_revoked = |device: Device| Device {
-            is_revoked: revoked_ids.contains(&device.label.id),
-            ..device
+        let is_revoker_unknown = self.is_revoked_by_other_device()?;
+        let mark_revoked = |device: Device| {
+            let is_revoked = revoked_ids.contains(&device.label.id);
+            Device { is_revoked, may_have_later_keys: is_revoked && is_revoker_unknown, ..device }
         };
         Ok(latest.into_iter().chain(devices).map(mark_revoked).collect())
     }
@@ -330,6 +343,7 @@ impl Transaction<'_> {
             is_this_profile: true,
             keys_start_ms: None,
             is_revoked: false,
+            may_have_later_keys: false,
         })))
     }
 

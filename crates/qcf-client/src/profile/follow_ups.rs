@@ -82,6 +82,10 @@ impl Transaction<'_> {
             && self.claims_thread(entry)?)
     }
 
+    pub(crate) fn has_request_of_thread(&self, thread_id: &Digest) -> StorageResult<bool> {
+        Ok(self.find_first_request(thread_id)?.is_some())
+    }
+
     /// Marks the stored follow-ups that `message` precedes, and that arrived without such a request.
     pub(super) fn prove_later_follow_ups(&self, message: &Message) -> StorageResult<()> {
         for later in self.list_thread_start(message)? {
@@ -97,7 +101,7 @@ impl Transaction<'_> {
 
     /// Returns the stored requests of the thread of `message`, or only the first of them to arrive if
     /// that precedes `message`. So a thread that arrives in order costs one read for each message.
-    pub(super) fn list_thread_start(&self, message: &Message) -> StorageResult<Vec<InboxEntry>> {
+    fn list_thread_start(&self, message: &Message) -> StorageResult<Vec<InboxEntry>> {
         let (MessageKind::Request { .. }, Some(thread_id)) = (&message.kind, &message.thread_id)
         else {
             return Ok(Vec::new());

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, Schedule, registration::Generation};
 
 use super::{
-    AnsweredReply, Entry, Identity, InboxEntry, LogPosition, Message, MessageKind,
-    ProfileErrorKind, StorageResult, Transaction,
+    AnsweredReply, Entry, Identity, InboxEntry, Message, MessageKind, ProfileErrorKind,
+    StorageResult, Transaction,
     message_store::{MessageSummary, SummaryKind, get_thread_tag},
 };
 
@@ -32,21 +32,6 @@ impl Entry for ReplyGeneration {
     }
 }
 
-/// The earliest known request of a thread.
-#[derive(Clone, Copy)]
-pub(crate) struct ThreadStart {
-    pub position: LogPosition,
-    is_named: bool,
-}
-
-impl From<&Message> for ThreadStart {
-    fn from(message: &Message) -> Self {
-        let is_named = matches!(message.kind, MessageKind::Request { sender: Some(_) })
-            || message.revoked_sender.is_some();
-        Self { position: message.get_log_position(), is_named }
-    }
-}
-
 impl Transaction<'_> {
     /// `id` is the new reply to the request `request_id`.
     pub(crate) fn record_reply_generation(
@@ -58,20 +43,6 @@ impl Transaction<'_> {
             self.get::<Identity>(&())?.and_then(|it| it.certificate.get_key_generation());
         generation
             .map_or(Ok(()), |generation| self.put(&ReplyGeneration { id, request_id, generation }))
-    }
-
-    /// Returns whether [`Self::mark_forgeable_follow_ups`] may change `message` once it is stored.
-    /// `uncommitted_start` is an earlier request of its thread, which the profile may not have yet.
-    pub(crate) fn may_be_forgeable(
-        &self,
-        message: &Message,
-        uncommitted_start: Option<ThreadStart>,
-    ) -> StorageResult<bool> {
-        let stored = self.list_thread_start(message)?;
-        let stored_starts = stored.iter().map(|it| ThreadStart::from(&it.message));
-        let starts = Vec::from_iter(stored_starts.chain(uncommitted_start));
-        Ok(!starts.is_empty()
-            && (starts.iter().any(|it| it.is_named) || self.get_last_generation()?.is_some()))
     }
 
     /// `answered_replies` is the result of [`Self::list_answered_replies`].
@@ -147,13 +118,14 @@ impl Transaction<'_> {
         // Without its first request, nothing shows that a thread began after the revocation.
         let mut secret_thread_ids = HashSet::new();
         for request in requests.iter().filter(|it| !it.message.is_follow_up) {
-            let is_exposed =
-                is_superseded(request, request.generations.recipient, generation, schedule);
+            let is_exposed = generation.is_some_and(|it| is_exposed(request, it, schedule));
             if !is_exposed && !self.claims_thread(request)? {
                 secret_thread_ids.insert(request.message.thread_id);
             }
         }
-        let seized_thread_ids = self.list_threads_of_revoked_senders(requests, schedule)?;
+        let seized_requests = requests.iter().filter(|it| it.message.revoked_sender.is_some());
+        let seized_thread_ids =
+            HashSet::<_>::from_iter(seized_requests.map(|it| it.message.thread_id));
         let mut start_positions = HashMap::new();
         for InboxEntry { message, .. } in requests {
             let position = message.get_log_position();
@@ -181,42 +153,14 @@ impl Transaction<'_> {
         }
         Ok(verified_ids)
     }
-
-    /// Returns the thread of each named one of `requests` whose device is revoked.
-    fn list_threads_of_revoked_senders(
-        &self,
-        requests: &[InboxEntry],
-        schedule: Option<&Schedule>,
-    ) -> StorageResult<HashSet<Option<Digest>>> {
-        let revoked_at_fetch = requests.iter().filter(|it| it.message.revoked_sender.is_some());
-        let mut thread_ids = HashSet::from_iter(revoked_at_fetch.map(|it| it.message.thread_id));
-        let named_requests =
-            Vec::from_iter(requests.iter().filter_map(|it| match &it.message.kind {
-                MessageKind::Request { sender } => Some((it, sender.as_ref()?)),
-                _ => None,
-            }));
-        let Some(network_id) = self.get_network_id()?.filter(|_| !named_requests.is_empty()) else {
-            return Ok(thread_ids);
-        };
-        let list = self.get_revocations()?;
-        let revoked_requests = named_requests.into_iter().filter(|(request, sender)| {
-            let current = list.get_generation_by_network_id(&network_id, sender);
-            is_superseded(request, request.generations.sender, current, schedule)
-        });
-        thread_ids.extend(revoked_requests.map(|(request, _)| request.message.thread_id));
-        Ok(thread_ids)
-    }
 }
 
-/// Returns whether `current` has revoked the keys that `generation` has in the period of `request`.
-fn is_superseded(
-    request: &InboxEntry,
-    generation: Option<Generation>,
-    current: Option<Generation>,
-    schedule: Option<&Schedule>,
-) -> bool {
-    let applies = |it: Generation| {
-        schedule.is_none_or(|schedule| it.applies_to(schedule, request.message.log.period))
-    };
-    generation != current && current.is_some_and(applies)
+/// Returns whether a device that `current` has revoked can open `request`.
+fn is_exposed(request: &InboxEntry, current: Generation, schedule: Option<&Schedule>) -> bool {
+    // Format version 5 did not store the generation. No earlier key is tried on a later record.
+    let is_late =
+        request.message.time_ms > Some(u64::from(current.get_last_earlier_expiry_s()) * 1000);
+    request.generations.recipient != Some(current)
+        && !is_late
+        && schedule.is_none_or(|it| current.applies_to(it, request.message.log.period))
 }

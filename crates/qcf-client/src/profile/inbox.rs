@@ -64,8 +64,11 @@ pub struct Message {
     /// For a notice, whether a later registration has revoked its device.
     #[borsh(skip)]
     pub has_revoked_keys: bool,
-    /// The address that a named request claims, if its owner had revoked the sending device when this
-    /// profile fetched it. Whoever has taken that device may have written it, so it has no `sender`.
+    /// With `has_revoked_keys`, as [`Device::may_have_later_keys`](super::Device::may_have_later_keys).
+    #[borsh(skip)]
+    pub may_have_later_keys: bool,
+    /// The address that a named request claims, if its owner has revoked the sending device. Whoever has
+    /// taken that device may have written it, so it has no `sender`. A revocation can set it later too.
     #[borsh(skip)]
     pub revoked_sender: Option<Address>,
     /// For a request, the agreed time until which it can be answered, in Unix milliseconds.
@@ -161,11 +164,11 @@ impl Message {
     }
 
     /// Returns whether this is the notice of a device that the user has not marked as known, and whose
-    /// keys still open a retained period and are not revoked.
+    /// keys still open a retained period, unless it is known to be cut off.
     pub fn is_foreign_registration(&self) -> bool {
         matches!(self.kind, MessageKind::Notice { is_own_device: false, .. })
             && !self.has_expired_keys
-            && !self.has_revoked_keys
+            && (!self.has_revoked_keys || self.may_have_later_keys)
     }
 
     pub(super) fn update_key_expiry(&mut self, first_retained_period: u32) {
@@ -330,6 +333,7 @@ impl Transaction<'_> {
             device,
             has_expired_keys: false,
             has_revoked_keys,
+            may_have_later_keys: false,
             revoked_sender,
         };
         message.update_key_expiry(self.get_first_retained_period()?);

@@ -57,6 +57,12 @@ pub(super) struct InboxIndex {
     open_segment: Option<(u32, Zeroizing<Vec<u8>>)>,
 }
 
+impl MessageSummary {
+    pub fn has_same_segment(&self, other: &Self) -> bool {
+        self.segment_index == other.segment_index
+    }
+}
+
 impl InboxIndex {
     fn find_offset(&self, id: &Digest) -> Option<usize> {
         let list_offsets = || self.summaries.iter().map(|it| it.id).zip(0..).collect();
@@ -117,9 +123,10 @@ impl Transaction<'_> {
         convert: impl Fn(&MessageSummary, InboxEntry) -> Option<T> + Sync,
     ) -> StorageResult<Vec<T>> {
         self.write_open_segment(&mut self.load_index()?.borrow_mut())?;
-        let groups = Vec::from_iter(summaries.chunk_by(|a, b| a.segment_index == b.segment_index));
+        let groups = Vec::from_iter(summaries.chunk_by(MessageSummary::has_same_segment));
         let first_retained_period = self.get_first_retained_period()?;
         let revoked_ids = self.list_revoked_device_ids()?;
+        let is_revoker_unknown = self.is_revoked_by_other_device()?;
         let convert_segment = |offset: usize, content: &[u8]| {
             let (mut entries, mut results) = (decode_segment(content)?.into_iter(), Vec::new());
             for summary in groups[offset] {
@@ -128,6 +135,8 @@ impl Transaction<'_> {
                 entry.message.update_key_expiry(first_retained_period);
                 entry.message.has_revoked_keys =
                     entry.message.device.as_ref().is_some_and(|it| revoked_ids.contains(&it.id));
+                entry.message.may_have_later_keys =
+                    entry.message.has_revoked_keys && is_revoker_unknown;
                 results.extend(convert(summary, entry));
             }
             Some(results)

@@ -20,6 +20,7 @@ mod note_parts;
 mod outbox;
 mod proxy;
 mod revocations;
+mod revoked_senders;
 mod schema;
 mod snapshot;
 #[cfg(test)]
@@ -53,8 +54,7 @@ pub use self::{
 };
 pub(crate) use self::{
     credential::Identity,
-    follow_ups::LogPosition,
-    forgeable_follow_ups::{ReplyGeneration, ThreadStart},
+    forgeable_follow_ups::ReplyGeneration,
     inbox::InboxEntry,
     outbox::OpenRequest,
     schema::Transaction,

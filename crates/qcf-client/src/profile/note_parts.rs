@@ -127,6 +127,19 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    pub(super) fn revoke_senders_of_parts(
+        &self,
+        is_revoked: impl Fn(&InboxEntry) -> bool,
+    ) -> StorageResult<()> {
+        for mut part in self.list::<PendingPart>()? {
+            if let Some(content) = part.content.as_mut().filter(|it| is_revoked(&it.entry)) {
+                content.entry.message.revoke_sender();
+                self.put(&part)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Follows a mailbox whose subscription has got the key `new_mailbox`.
     pub(crate) fn move_parts(
         &self,

@@ -20,9 +20,15 @@ struct RevocationSummary {
     count: u32,
     /// The current one of the profile's address.
     generation: Option<Generation>,
-    /// The same, and kept after its entry has ended.
-    last_generation: Option<Generation>,
 }
+
+/// The latest generation of the profile's address, kept after its entry has ended.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LastGeneration(Generation);
+
+/// A generation that a revoking call on this profile has tried to introduce.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct OwnGeneration(pub Generation);
 
 /// The generation under which a device has registered. One without a row has none.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -43,6 +49,22 @@ impl Entry for RevocationSummary {
     type Key = ();
 
     fn get_key(&self) {}
+}
+
+impl Entry for LastGeneration {
+    const TABLE: &'static str = "last_generation";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for OwnGeneration {
+    const TABLE: &'static str = "own_generation";
+    type Key = Generation;
+
+    fn get_key(&self) -> Generation {
+        self.0
+    }
 }
 
 impl Entry for DeviceGeneration {
@@ -68,8 +90,10 @@ impl Transaction<'_> {
         if list.get_count() < summary.count {
             core.adopt_revocations(self.get_revocations()?);
         } else if list.get_count() > summary.count {
+            let network = core.get_network();
+            self.apply_new_revocations(&network, &self.get_revocations()?, &list)?;
             self.put(&StoredRevocations(list.clone()))?;
-            self.summarize_revocations(&core.get_network(), &list)?;
+            self.summarize_revocations(&network, &list)?;
         }
         Ok(())
     }
@@ -85,8 +109,10 @@ impl Transaction<'_> {
         }
         let identity = self.get::<Identity>(&())?;
         let generation = identity.and_then(|it| list.get_generation(network, &it.address));
-        let last_generation = generation.or(self.get_last_generation()?);
-        self.put(&RevocationSummary { count: list.get_count(), generation, last_generation })
+        if let Some(last_generation) = generation.or(self.get_last_generation()?) {
+            self.put(&LastGeneration(last_generation))?;
+        }
+        self.put(&RevocationSummary { count: list.get_count(), generation })
     }
 
     /// Returns the current generation of the address, if it revokes a device that registered under
@@ -103,6 +129,16 @@ impl Transaction<'_> {
     pub(crate) fn find_own_revocation(&self) -> StorageResult<Option<Generation>> {
         let Some(Identity { certificate, .. }) = self.get(&())? else { return Ok(None) };
         self.find_revocation(certificate.get_key_generation(), certificate.time_s)
+    }
+
+    pub(crate) fn is_own_generation(&self, generation: Generation) -> StorageResult<bool> {
+        Ok(self.get::<OwnGeneration>(&generation)?.is_some())
+    }
+
+    /// Returns whether another device has revoked this one. The profile cannot read that device's notice,
+    /// so the holder of any revoked device may be the one who now reads the address's requests.
+    pub(super) fn is_revoked_by_other_device(&self) -> StorageResult<bool> {
+        self.find_own_revocation()?.map_or(Ok(false), |it| Ok(!self.is_own_generation(it)?))
     }
 
     pub(super) fn list_revoked_device_ids(&self) -> StorageResult<HashSet<Digest>> {
@@ -125,7 +161,7 @@ impl Transaction<'_> {
 
     /// Returns the latest generation that the profile has known its address to have.
     pub(super) fn get_last_generation(&self) -> StorageResult<Option<Generation>> {
-        Ok(self.get::<RevocationSummary>(&())?.and_then(|summary| summary.last_generation))
+        Ok(self.get_address_generation()?.or(self.get::<LastGeneration>(&())?.map(|it| it.0)))
     }
 
     /// Returns whether any address of the network has revoked a device.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use qcf_protocol::Schedule;
+use qcf_protocol::{Network, registration::RevocationList};
 use tokio::sync::oneshot;
 
 use super::{
@@ -118,6 +118,7 @@ impl Commit {
         transaction.store_network(&network)?;
         // The list is no older than any update, and no queued page may be newer than the stored one.
         transaction.merge_revocations(&client.core)?;
+        let revocations = client.core.get_revocations();
         transaction.release_held_pages(&network)?;
         let (keys, schedule) = (self.keys.reload(transaction, &network)?, network.get_schedule());
 
@@ -140,7 +141,7 @@ impl Commit {
                 results_by_update.insert(index, tried);
             // A concurrent fetch may have finished the page, and the user may have deleted its messages.
             } else if is_in_order(tried)? && transaction.dequeue_page(&tried.page)? {
-                store_messages(transaction, tried, tried.page.start, schedule)?;
+                store_messages(transaction, tried, tried.page.start, &network, &revocations)?;
             }
         }
         for (index, update) in (changes.first_update_index..).zip(&changes.updates) {
@@ -156,7 +157,7 @@ impl Commit {
                     };
                     match results_by_update.get(&index) {
                         Some(tried) if is_in_order(tried)? => {
-                            store_messages(transaction, tried, start, schedule)?
+                            store_messages(transaction, tried, start, &network, &revocations)?
                         }
                         _ => transaction.enqueue_page(page, start)?,
                     }
@@ -198,19 +199,23 @@ impl Commit {
     }
 }
 
-/// Stores the result of the records of `tried` from `start` on.
+/// Stores the result of the records of `tried` from `start` on. `revocations` may be later than the
+/// list of its trial.
 fn store_messages(
     transaction: &Transaction,
     tried: &TriedPage,
     start: u64,
-    schedule: &Schedule,
+    network: &Network,
+    revocations: &RevocationList,
 ) -> StorageResult<()> {
+    let schedule = network.get_schedule();
     if tried.is_key_missing() {
         let (mailbox, period) = (tried.page.mailbox, tried.page.log.period);
         transaction.add_warning(mailbox, WarningCause::MissingKey, period..period + 1, schedule)?;
     }
     for decrypted in tried.iterate_decrypted_records(transaction, start) {
-        let DecryptedRecord { record, part, entry } = decrypted?;
+        let DecryptedRecord { record, part, mut entry } = decrypted?;
+        entry.iter_mut().for_each(|entry| entry.apply_revocations(network, revocations));
         if let Some(part) = part {
             transaction.add_part(tried.page.mailbox, record, part, entry, schedule)?;
         } else if let Some(entry) = entry {

@@ -22,6 +22,9 @@ pub struct Completeness {
     pub untried_record_count: u64,
     /// Present for a registered profile, from its first fetch on.
     pub key_status: Option<KeyStatus>,
+    /// Whether `key_status` is [`KeyStatus::Revoked`] by a revoking registration of this profile itself,
+    /// which is running or has stopped before it had the new keys.
+    pub is_revoked_by_this_profile: bool,
     /// The records that can never be tried, oldest first, until [`Profile::dismiss_warnings`].
     pub warnings: Vec<Warning>,
     /// The agreed time of the profile's latest checkpoint, in Unix milliseconds.
@@ -72,7 +75,7 @@ pub enum KeyStatus {
     },
     /// New requests cannot be read.
     Expired,
-    /// Another device has revoked this one, in a registration that began at this agreed time. Nothing
+    /// A registration that began at this agreed time has revoked the keys of this device. Nothing
     /// sent to the address is read until this device registers again.
     Revoked {
         time_ms: u64,
@@ -203,6 +206,8 @@ impl Transaction<'_> {
             key_status: revoked.or(last_key_period
                 .zip(latest_time)
                 .map(|(last_period, time)| get_key_status(last_period, time))),
+            is_revoked_by_this_profile: revocation
+                .map_or(Ok(false), |it| self.is_own_generation(it))?,
             warnings,
             latest_time_ms: latest_time.map(|time| time.time_ms),
             deferred_until_ms: None,

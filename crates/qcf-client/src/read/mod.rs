@@ -19,6 +19,7 @@ mod desk;
 mod download;
 mod fetch;
 mod keyring;
+mod open_downloads;
 mod page_queue;
 mod pending_downloads;
 mod pipeline;

@@ -20,6 +20,7 @@ use super::{
     commit_pacer::CommitPacer,
     commit_planner::{Changes, CommitPlanner},
     decryption::{BATCH_RECORDS_PER_THREAD, ProfileKeys, Trial, TriedPage},
+    open_downloads::OpenDownloads,
     preview::Preview,
     session::SessionResult,
 };
@@ -56,6 +57,7 @@ pub(super) struct Pipeline<'a> {
     commit: Option<BoxFuture<'static, (Changes, Result<CommitResult, ProfileError>)>>,
     /// Whether the last download of each mailbox was stored up to a fresh head.
     checks: BTreeMap<Mailbox, bool>,
+    open_downloads: OpenDownloads,
     has_failed_session: bool,
     stored_sessions: Vec<SessionResult>,
 }
@@ -89,6 +91,7 @@ impl<'a> Pipeline<'a> {
             collection: None,
             commit: None,
             checks: BTreeMap::new(),
+            open_downloads: OpenDownloads::default(),
             has_failed_session: false,
             stored_sessions: Vec::new(),
         };
@@ -233,6 +236,7 @@ impl<'a> Pipeline<'a> {
         self.planner.record_commit(&result.loaded_pages, result.has_more_pages);
         result.loaded_pages.into_iter().for_each(|page| self.start_trial(Arc::new(page), None));
         for update in changes.updates {
+            self.open_downloads.record_update(&update);
             match update {
                 // One commit can hold several sessions of a mailbox.
                 Update::End(..) => self.checks.extend(checks.next()),
@@ -244,6 +248,10 @@ impl<'a> Pipeline<'a> {
                 _ => {}
             }
         }
-        Ok(result.summary)
+        let mut summary = result.summary;
+        if let (Consumer::Watch, Some(summary)) = (&self.consumer, &mut summary) {
+            self.open_downloads.retain_final_messages(&mut summary.messages);
+        }
+        Ok(summary)
     }
 }

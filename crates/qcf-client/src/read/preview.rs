@@ -8,7 +8,10 @@ use std::{
 use parking_lot::Mutex;
 
 use super::decryption::{DecryptedRecord, TriedPage};
-use crate::{Digest, Message, MessageKind, Profile, ProfileError, profile::ThreadStart};
+use crate::{
+    Digest, Message, MessageKind, Profile, ProfileError,
+    profile::{StorageResult, Transaction},
+};
 
 pub(super) type MessageListener = Arc<dyn Fn(Vec<Message>) + Send + Sync>;
 
@@ -17,13 +20,13 @@ pub(super) struct Preview {
     listener: MessageListener,
     /// The ids of the messages, and for notices those of their devices.
     shown_ids: Mutex<HashSet<Digest>>,
-    /// The earliest request of each thread, which may not be committed yet.
-    thread_starts: Mutex<HashMap<Digest, ThreadStart>>,
+    /// The first request of each thread to be decrypted, which may not be committed yet.
+    first_request_ids: Mutex<HashMap<Digest, Digest>>,
 }
 
 impl Preview {
     pub fn new(profile: Profile, listener: MessageListener) -> Self {
-        Self { profile, listener, shown_ids: Mutex::default(), thread_starts: Mutex::default() }
+        Self { profile, listener, shown_ids: Mutex::default(), first_request_ids: Mutex::default() }
     }
 
     /// Blocks on the profile and on the listener.
@@ -36,15 +39,13 @@ impl Preview {
             for decrypted in
                 tried_pages.iter().flat_map(|it| it.iterate_decrypted_records(transaction, 0))
             {
-                let DecryptedRecord { entry: Some(mut entry), part, .. } = decrypted? else {
-                    continue;
-                };
-                let start = self.record_request(&entry.message);
-                entry.message.is_follow_up |=
-                    start.is_some() && transaction.claims_thread(&entry)?;
-                // Only a commit joins the parts of a note, and has the whole thread of a follow-up.
-                let is_final =
-                    part.is_none() && !transaction.may_be_forgeable(&entry.message, start)?;
+                let DecryptedRecord { entry: Some(entry), part, .. } = decrypted? else { continue };
+                // Only a commit joins the parts of a note. What a revocation can change waits for the list of
+                // the fetch's last checkpoint.
+                let is_final = !self.record_request(transaction, &entry.message)?
+                    && part.is_none()
+                    && !entry.message.has_revocable_sender()
+                    && !entry.message.has_revoked_keys;
                 messages.extend(is_final.then_some(entry.message));
             }
             Ok(messages)
@@ -64,17 +65,13 @@ impl Preview {
         }
     }
 
-    /// If `message` is a request that follows one of its thread which has been shown, returns the earliest.
-    fn record_request(&self, message: &Message) -> Option<ThreadStart> {
+    /// Returns whether `message` is a request, and not the first of its thread to arrive.
+    fn record_request(&self, transaction: &Transaction, message: &Message) -> StorageResult<bool> {
         let (MessageKind::Request { .. }, Some(thread_id)) = (&message.kind, message.thread_id)
         else {
-            return None;
+            return Ok(false);
         };
-        let (request, mut starts) = (ThreadStart::from(message), self.thread_starts.lock());
-        let start = starts.entry(thread_id).or_insert(request);
-        if request.position.precedes(start.position) {
-            *start = request;
-        }
-        start.position.precedes(request.position).then_some(*start)
+        let first_id = *self.first_request_ids.lock().entry(thread_id).or_insert(message.id);
+        Ok(first_id != message.id || transaction.has_request_of_thread(&thread_id)?)
     }
 }

@@ -10,12 +10,13 @@ use qcf_crypto::{ed25519, multisig};
 use qcf_protocol::{
     Address, Network, Roster, Schedule, ServerIndex,
     registration::{
-        Claim, ClaimScope, CodeMac, DeviceName, PostedNotice, RevocationList, to_seconds,
+        Claim, ClaimScope, CodeMac, Delegation, DeviceName, PostedNotice, RevocationList,
+        to_seconds,
     },
 };
 use zeroize::ZeroizeOnDrop;
 
-use super::{Code, notice::PendingNotice};
+use super::{Code, notice::PendingNotice, revocation::is_pending};
 use crate::{
     Client, Profile, ProfileError,
     core::FreshCheckpoint,
@@ -47,6 +48,7 @@ pub struct UnfinishedRegistration {
 /// Shares are not kept. The codes are, because they earn tokens under any later roster too.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Attempt {
+    /// What the codes or the email prove.
     pub claim: Claim,
     device_seed: DeviceSeed,
     /// Whether a quorum has accepted the request for a challenge mail.
@@ -61,6 +63,9 @@ pub(super) struct Attempt {
     /// Stored as a row of its own.
     #[borsh(skip)]
     pub pending_notice: Option<PendingNotice>,
+    /// The device key of a revoking call. It is not stored, and neither are its tokens and its notice.
+    #[borsh(skip)]
+    pub delegate_key: Option<ed25519::SigningKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +142,7 @@ impl Attempt {
             device_name: DeviceName::default(),
             responses: Responses::default(),
             pending_notice: None,
+            delegate_key: None,
         }
     }
 
@@ -179,7 +185,31 @@ impl Attempt {
         [epoch].into_iter().chain(earlier_epochs).flat_map(|it| network.get_roster(it)).collect()
     }
 
+    /// Makes the rest of this call use a device key that no copy of the profile has.
+    pub fn delegate_to_new_key(&mut self) {
+        self.delegate_key = Some(ed25519::SigningKey::generate(&mut rand::rng()));
+        self.responses.tokens.clear();
+        (self.notice, self.pending_notice) = (None, None);
+    }
+
+    /// Returns the claim that earns the tokens and the keys.
+    pub fn get_device_claim(&self) -> Claim {
+        let delegate_key = self.delegate_key.as_ref().map(|key| key.get_public_key());
+        Claim { device_key: delegate_key.unwrap_or(self.claim.device_key), ..self.claim.clone() }
+    }
+
+    /// Returns the key of [`Self::get_device_claim`].
     pub fn get_device_key(&self) -> ed25519::SigningKey {
+        self.delegate_key.clone().unwrap_or_else(|| self.get_proof_key())
+    }
+
+    /// Returns `None` unless the call has a delegate key.
+    pub fn create_delegation(&self, network: &Network) -> Option<Delegation> {
+        self.delegate_key.as_ref()?;
+        Some(Delegation::new(network, &self.get_device_claim(), &self.get_proof_key()))
+    }
+
+    fn get_proof_key(&self) -> ed25519::SigningKey {
         ed25519::SigningKey::from_bytes(&self.device_seed.0)
     }
 
@@ -201,11 +231,12 @@ impl Attempt {
         is_restart: bool,
     ) -> Result<Self, ProfileError> {
         let (fresh, revocations, claim) = (fresh.clone(), revocations.clone(), self.claim.clone());
-        // The codes of an ordinary registration cannot revoke.
+        // The codes of an ordinary registration cannot revoke. Nor can those of a revocation that a block
+        // has taken, and a device may have registered since.
         let is_usable = move |stored: &Self| {
             stored.is_resumable(&fresh)
                 && revocations.is_claim_current(fresh.get_network(), &stored.claim)
-                && (stored.claim.scope.is_revoking
+                && (is_pending(&stored.claim, fresh.get_network(), &revocations)
                     || !claim.scope.is_revoking
                     || stored.claim.address != claim.address)
         };
@@ -216,7 +247,6 @@ impl Attempt {
             {
                 return Ok(stored);
             }
-            transaction.add_own_claim(&self.claim)?;
             self.write_rows(transaction).map(|()| self)
         };
         profile.run_blocking(|profile| profile.write(swap_rows)).await
@@ -301,6 +331,17 @@ impl Attempt {
         profile.run_blocking(|profile| profile.read(read_status)).await
     }
 
+    /// Deletes the rows, unless another call has replaced the attempt of `claim` with its own.
+    pub async fn delete_finished(profile: &Profile, claim: Claim) -> Result<(), ProfileError> {
+        let delete_rows = move |transaction: &Transaction| {
+            let is_replaced = transaction
+                .get::<Self>(&())?
+                .is_some_and(|it| it.claim != claim && it.claim.address == claim.address);
+            if is_replaced { Ok(()) } else { Self::delete_rows(transaction) }
+        };
+        profile.run_blocking(|profile| profile.write(delete_rows)).await
+    }
+
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {
         profile.run_blocking(move |profile| profile.write(Self::delete_rows)).await
     }
@@ -325,6 +366,14 @@ impl Attempt {
             None => _ = transaction.delete::<PendingNotice>(&())?,
         }
         transaction.put(self)
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the claims of the stored attempt and of the suspended ones.
+    pub(crate) fn list_unfinished_claims(&self) -> StorageResult<Vec<Claim>> {
+        let suspended = self.list::<SuspendedAttempt>()?.into_iter().map(|it| it.0);
+        Ok(suspended.chain(self.get::<Attempt>(&())?).map(|it| it.claim).collect())
     }
 }
 

@@ -90,6 +90,7 @@ impl Session<'_> {
             epoch: self.network.get_config().epoch,
             claim: self.claim.clone(),
             step,
+            delegation: self.state.borrow().delegation.clone(),
         };
         let request = Request::Registration(Box::new(request));
         let operation = self.operation;
@@ -271,7 +272,8 @@ impl Session<'_> {
             let time_s = get_time_s(&self.state.borrow());
             let mut current_solver = self.work.lock();
             if Arc::ptr_eq(&current_solver, &solver) {
-                *current_solver = Arc::new(WorkSolver::new(&self.network, &self.claim, time_s));
+                *current_solver =
+                    Arc::new(WorkSolver::new(&self.network, &self.proof_claim, time_s));
             }
         }
     }

@@ -79,7 +79,7 @@ impl Session<'_> {
     /// Returns whether `message` could be a proof of the claim.
     fn names_claim(&self, message: &[u8]) -> bool {
         let (message, digest) =
-            (split_attestations(message).1, self.claim.compute_digest(&self.network).0);
+            (split_attestations(message).1, self.proof_claim.compute_digest(&self.network).0);
         message.len() <= MAX_PROOF_BYTES
             && ProofText::find_in_subject(message) == Some(ProofText { digest })
     }
@@ -91,7 +91,7 @@ impl Session<'_> {
     fn add_email(&self, index: ServerIndex, email: &[u8]) {
         let (attestations, message) = split_attestations(email);
         let roster = &self.network.get_config().roster;
-        let digest = self.claim.compute_digest(&self.network).0;
+        let digest = self.proof_claim.compute_digest(&self.network).0;
         let attestation = (attestations.first().copied())
             .filter(|it| it.find_attester(roster, &self.claim.address, &digest) == Some(index));
         self.state.send_modify(|state| {

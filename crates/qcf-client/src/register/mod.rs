@@ -75,7 +75,8 @@ pub struct RegisterOptions {
     /// What the address's other devices, and the servers, see. `None` keeps the profile's last name.
     pub device_name: Option<DeviceName>,
     /// Revokes every other device of the address, so that none reads a request whose send starts after this
-    /// call has returned. Show [`REVOCATION_WARNING`] first. A call that resumes it needs this too.
+    /// call has returned. Show [`REVOCATION_WARNING`] first. A call that resumes it needs this too, and
+    /// needs new codes or a new email if an earlier call stopped after a block had its revocation.
     pub revoke_others: bool,
 }
 
@@ -153,7 +154,7 @@ impl Register for Operation {
         options: &RegisterOptions,
         on_event: impl FnMut(Event) + Send,
     ) -> Result<Registered, RegisterError> {
-        run::run_registration(self, None, address, proof, options, on_event).await
+        Ok(run::run_registration(self, None, address, proof, options, on_event).await?.0)
     }
 }
 
@@ -186,7 +187,7 @@ impl Client {
                 error = self.wait_for_proxy() => Err(error),
             }
         };
-        let registered = self.store_transitions_during(register).await?;
+        let (registered, claim) = self.store_transitions_during(register).await?;
         let (network, credential) = (self.get_core().get_network(), registered.credential.clone());
         let name = registered.device_name.clone();
         self.merge_revocations().await?;
@@ -195,7 +196,7 @@ impl Client {
                 profile.store_registration(&network, &credential, Some(name.as_str()))
             })
             .await?;
-        Attempt::delete(profile).await?;
+        Attempt::delete_finished(profile, claim).await?;
         Ok(registered)
     }
 

@@ -59,6 +59,10 @@ impl Session<'_> {
         certificate: &OwnershipCertificate,
     ) -> Result<(), RegisterError> {
         let (network, claim) = (&*self.network, &self.claim);
+        // The servers that are asked for a token after the block need it.
+        self.state.send_modify(|state| {
+            state.delegation.iter_mut().for_each(|it| it.certificate = Some(certificate.clone()))
+        });
         let mut list = self.state.borrow().revocations.clone();
         // A repeat follows a higher price, of a longer list or of an epoch that soon ends this session.
         while is_pending(claim, network, &list) {

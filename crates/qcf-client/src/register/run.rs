@@ -11,7 +11,7 @@ use futures::future::OptionFuture;
 use qcf_mail::proof::ProofText;
 use qcf_protocol::{
     Address,
-    registration::{DeviceName, RevocationList},
+    registration::{Claim, DeviceName, RevocationList},
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -42,6 +42,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 type CodeBatch = Result<BTreeSet<Code>, SourceError>;
 
+/// Also returns the claim of the finished attempt.
 pub(super) async fn run_registration(
     operation: &Operation,
     profile: Option<&Profile>,
@@ -49,7 +50,7 @@ pub(super) async fn run_registration(
     proof: Proof<'_>,
     options: &RegisterOptions,
     on_event: impl FnMut(Event) + Send,
-) -> Result<Registered, RegisterError> {
+) -> Result<(Registered, Claim), RegisterError> {
     let Proof::Challenge(source) = proof else {
         return run_attempt(operation, profile, address, None, options, on_event).await;
     };
@@ -93,7 +94,7 @@ async fn run_attempt(
     batches: Option<mpsc::UnboundedReceiver<CodeBatch>>,
     options: &RegisterOptions,
     mut on_event: impl FnMut(Event) + Send,
-) -> Result<Registered, RegisterError> {
+) -> Result<(Registered, Claim), RegisterError> {
     let uses_email = batches.is_none();
     let (mut attempt, fresh, early_work) = start_attempt(operation, address, uses_email).await?;
     get_notice_terms(&fresh)?;
@@ -105,13 +106,18 @@ async fn run_attempt(
         (fresh.get_network(), operation.get_exact_revocations(header).await?);
     set_scope(&mut attempt.claim, network, &revocations, options.revoke_others);
     attempt.claim.scope.extended_period = header.get_extended_tables().first().copied();
-    let attempt = prepare_attempt(profile, attempt, (&fresh, &revocations), options).await?;
+    let mut attempt = prepare_attempt(profile, attempt, (&fresh, &revocations), options).await?;
     if is_pending(&attempt.claim, network, &revocations) {
         if !options.revoke_others {
             return Err(RegisterError::UnconfirmedRevocation);
         }
         // A full list fails before any mail is sent.
         compute_price(&attempt.claim, network, &revocations)?;
+        attempt.delegate_to_new_key();
+    }
+    if let Some(profile) = profile {
+        let claim = attempt.get_device_claim();
+        profile.run_blocking(move |it| it.write(|it| it.add_own_claim(&claim))).await?;
     }
     if uses_email {
         on_event(Event::SendEmail(ProofEmail {
@@ -157,8 +163,24 @@ async fn run_attempt(
     };
     match tokio::try_join!(register, save_changes)? {
         (Err(RegisterError::CodesMissing(_)), false) => Err(RegisterError::Replaced),
-        (result, _) => result,
+        (Err(RegisterError::Superseded), _) if is_revoked_by_own_call(profile, &state).await? => {
+            Err(RegisterError::Replaced)
+        }
+        (result, _) => Ok((result?, claim)),
     }
+}
+
+/// Returns whether another call on `profile` has introduced the current generation of the address.
+async fn is_revoked_by_own_call(
+    profile: Option<&Profile>,
+    state: &watch::Sender<State>,
+) -> Result<bool, ProfileError> {
+    let generation = {
+        let State { revocations, fresh, attempt, .. } = &*state.borrow();
+        revocations.get_generation(fresh.get_network(), &attempt.claim.address)
+    };
+    let Some((profile, generation)) = profile.zip(generation) else { return Ok(false) };
+    profile.run_blocking(move |it| it.read(|it| it.is_own_generation(generation))).await
 }
 
 /// Gets a fresh checkpoint and creates an attempt at its time.
@@ -291,6 +313,26 @@ mod tests {
         simulation::Simulation,
         user::{User, get_ada, get_bob},
     };
+
+    #[tokio::test]
+    async fn finished_registration_keeps_the_revoking_attempt_that_has_replaced_its_own() {
+        let (simulation, options) = (Simulation::new(4), RegisterOptions::default());
+        let user = User::new(&simulation);
+        let fresh = user.get_core().start_operation().get_fresh_checkpoint().await.unwrap();
+        let time_s = round_claim_time(fresh.get_network().get_schedule(), fresh.get_time_ms());
+        let (profile, revocations, mut claims) =
+            (user.get_profile(), RevocationList::default(), Vec::new());
+        for is_revoking in [false, true] {
+            let mut attempt = Attempt::new(&get_ada(), time_s);
+            attempt.claim.scope.is_revoking = is_revoking;
+            let prepare = prepare_attempt(Some(profile), attempt, (&fresh, &revocations), &options);
+            claims.push(prepare.await.unwrap().claim);
+        }
+        for (claim, is_kept) in claims.into_iter().zip([true, false]) {
+            Attempt::delete_finished(profile, claim).await.unwrap();
+            assert_eq!(profile.get_unfinished_registration().unwrap().is_some(), is_kept);
+        }
+    }
 
     #[tokio::test]
     async fn calls_that_start_together_discard_no_attempt() {

@@ -54,7 +54,10 @@ pub(super) struct Session<'a> {
     pub operation: &'a Operation,
     pub state: &'a watch::Sender<State>,
     pub network: Arc<Network>,
+    /// What the tokens, the notice and the shares are for.
     pub claim: Claim,
+    /// What the codes or the email prove. It differs in the device key if the call revokes.
+    pub proof_claim: Claim,
     /// The generations of the address whose keys the claim earns.
     pub history: Vec<Generation>,
     pub opening_key: Arc<OpeningKey>,
@@ -93,14 +96,14 @@ impl<'a> Session<'a> {
             state.attempt.pending_notice.take_if(|notice| notice.is_expired(&state.fresh));
         });
         let State { attempt, fresh, revocations, .. } = &*state.borrow();
-        let claim = attempt.claim.clone();
+        let (claim, proof_claim) = (attempt.get_device_claim(), attempt.claim.clone());
         let history = list_history(&claim, &network, revocations);
         let work_time_s = match challenges {
             Challenges::All => round_claim_time(network.get_schedule(), fresh.get_time_ms()),
             // A server mails once for each puzzle, so a second mail needs another time.
             Challenges::IfMissing | Challenges::None => to_seconds(fresh.get_time_ms()),
         };
-        let work = WorkSolver::new(&network, &claim, work_time_s);
+        let work = WorkSolver::new(&network, &proof_claim, work_time_s);
         let work = early_work.filter(|early| early.has_same_puzzle(&work)).unwrap_or(work);
         let opening_key = OpeningKey::generate(&mut rand::rng());
         let sealing_key = opening_key.get_sealing_key();
@@ -116,6 +119,7 @@ impl<'a> Session<'a> {
             network,
             history,
             claim,
+            proof_claim,
             opening_key: Arc::new(opening_key),
             signed_sealing_key: (sealing_key, signature),
             challenges,

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use qcf_mail::attestation::{Attestation, split_attestations};
 use qcf_protocol::{
     Network, ServerIndex,
-    registration::{CodeMac, MAX_CODES_PER_REQUEST, ProofError, Refusal, RevocationList, Step},
+    registration::{
+        CodeMac, Delegation, MAX_CODES_PER_REQUEST, ProofError, Refusal, RevocationList, Step,
+    },
     roster::{Member, get_fault_limit, get_quorum},
 };
 use tokio::sync::watch;
@@ -40,6 +42,8 @@ pub(super) struct State {
     foreign_codes: BTreeSet<Code>,
     pub valid_share_count: usize,
     pub emails: Emails,
+    /// Present if `attempt` has a delegate key.
+    pub delegation: Option<Box<Delegation>>,
 }
 
 /// What a server is shown to earn its token.
@@ -117,6 +121,7 @@ impl State {
         uses_email: bool,
     ) -> Self {
         Self {
+            delegation: attempt.create_delegation(fresh.get_network()).map(Box::new),
             attempt,
             is_unsaved: false,
             is_finished: false,

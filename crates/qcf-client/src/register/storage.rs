@@ -100,6 +100,11 @@ impl Attempt {
         let (responses, earlier) = (&mut stored.responses, &base.responses);
         responses.emails.retain(|email| !earlier.emails.contains(email));
         responses.emails.extend(self.responses.emails);
+        stored.is_challenged |= self.is_challenged;
+        stored.device_name = self.device_name;
+        if self.delegate_key.is_some() {
+            return;
+        }
         if responses.roster_version < self.responses.roster_version {
             responses.roster_version = self.responses.roster_version;
             responses.tokens.clear();
@@ -108,8 +113,6 @@ impl Attempt {
             responses.tokens.retain(|index, token| earlier.tokens.get(index) != Some(token));
             responses.tokens.extend(self.responses.tokens);
         }
-        stored.is_challenged |= self.is_challenged;
-        stored.device_name = self.device_name;
         // A notice that another call has posted or paid for serves as well.
         if self.notice.is_some() || base.notice.is_some() {
             stored.notice = self.notice;

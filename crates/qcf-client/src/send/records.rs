@@ -121,9 +121,12 @@ impl<'a> RecordBuilder<'a> {
     ) -> Result<(Submission, ReplyKey), InputError> {
         let network = self.network;
         let log = network.select_request_log(self.period, recipient);
-        if !sender.certificate.get_claim(sender.address).get_periods(network).contains(&log.period)
-        {
+        let claim = sender.certificate.get_claim(sender.address);
+        if !claim.get_periods(network).contains(&log.period) {
             return Err(InputError::RegistrationExpired);
+        }
+        if self.revocations.is_revoked(network, &claim) {
+            return Err(InputError::DeviceRevoked);
         }
         let ephemeral = Ephemeral::generate(&mut rand::rng());
         let plaintext = sender.create_plaintext(

@@ -18,7 +18,7 @@ fn register_device(simulation: &Simulation, name: &str) -> Credential {
     post_notices(simulation, simulation.issue_credential(&get_ada()), name)
 }
 
-fn post_notices(simulation: &Simulation, credential: Credential, name: &str) -> Credential {
+pub fn post_notices(simulation: &Simulation, credential: Credential, name: &str) -> Credential {
     let ledger = &mut simulation.lock().ledger;
     let (network, claim) = (ledger.network.clone(), credential.certificate.get_claim(&get_ada()));
     let certificate = ledger.certify_claim(&claim, &claim.encode_token_message(&network));

@@ -26,6 +26,7 @@ mod privacy;
 mod queue;
 mod replies;
 mod restore;
+mod revocations;
 mod schedule;
 mod sending;
 mod shared_link;

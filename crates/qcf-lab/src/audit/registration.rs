@@ -93,6 +93,11 @@ impl Experiment<'_> {
             time_s,
             work: work.context("the puzzle has no solution")?,
         });
-        Ok(Request::Registration(Box::new(RegistrationRequest { epoch: 0, claim, step })))
+        Ok(Request::Registration(Box::new(RegistrationRequest {
+            epoch: 0,
+            claim,
+            step,
+            delegation: None,
+        })))
     }
 }

@@ -145,6 +145,7 @@ async fn cause_failures(cluster: &TemporaryCluster, core: &Core, claim: Claim) -
             epoch: 0,
             claim: claim.clone(),
             step,
+            delegation: None,
         }));
         error_text += &format!("{:?}\n", core.start_operation().call(0, &request).await);
     }

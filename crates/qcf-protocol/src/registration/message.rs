@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{ed25519, hash::encode_labeled, multisig, sealing::SealingKey};
 
-use super::{ChallengeWork, Claim, Generation, MAX_HISTORY_LENGTH, PostedNotice, ProofError};
+use super::{
+    ChallengeWork, Claim, Delegation, Generation, MAX_HISTORY_LENGTH, PostedNotice, ProofError,
+};
 use crate::{Network, ServerIndex, codec::read_list};
 
 const SHARE_REQUEST_LABEL: &str = "qcf-v1-share-request";
@@ -19,6 +21,8 @@ pub struct RegistrationRequest {
     pub epoch: u64,
     pub claim: Claim,
     pub step: Step,
+    /// Present if the codes or the email name another device key than `claim` does.
+    pub delegation: Option<Box<Delegation>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -96,6 +100,8 @@ pub enum Refusal {
     Email(ProofError),
     #[error("a device has revoked the others of this address since the registration began")]
     OtherGeneration,
+    #[error("the claim does not revoke, or the key that the proof names has not signed it")]
+    InvalidDelegation,
 }
 
 impl Step {

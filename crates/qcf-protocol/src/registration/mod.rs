@@ -5,6 +5,7 @@
 
 mod certificate;
 mod claim;
+mod delegation;
 mod device_name;
 mod generation;
 mod message;
@@ -16,6 +17,7 @@ mod revocation_list;
 
 pub use certificate::{OwnershipCertificate, VerifiedOwnership};
 pub use claim::{ChallengeWork, Claim, is_revoking_digest};
+pub use delegation::Delegation;
 pub use device_name::{DeviceName, DeviceNameError, MAX_DEVICE_NAME_SIZE};
 pub use generation::{ClaimScope, Generation, MAX_HISTORY_LENGTH, list_generation_keys};
 pub use message::{

@@ -19,8 +19,9 @@ pub const MAX_REVOCATION_COUNT: usize = 8192;
 pub const MAX_BLOCK_REVOCATION_COUNT: u32 = 16;
 /// From this length on, the list takes only listed addresses.
 const MAX_UNLISTED_COUNT: usize = MAX_REVOCATION_COUNT / 2;
-/// An address with this many entries counts as unlisted, so that one account cannot fill the list.
-const MAX_LISTED_ENTRY_COUNT: usize = 8;
+/// A desk with this many entries pays like an address at a listed domain. It is not refused, since a thief
+/// may have made them.
+const MAX_DISCOUNTED_ENTRY_COUNT: usize = 8;
 /// The price of an entry in a short list, in requests.
 const BASE_PRICE: u32 = 2;
 /// The price doubles with this many entries, up to 256 requests. Only desks are exempt, since one account
@@ -142,14 +143,13 @@ impl RevocationList {
     ) -> Result<u32, RevocationError> {
         let entry_count = self.get_entries().len();
         let listing = listing_index.and_then(|index| list_listings(network).nth(index as usize));
-        let listing = listing.filter(|it| {
-            digests.has_listing(network, *it)
-                && self.list_generations(&digests.address).count() < MAX_LISTED_ENTRY_COUNT
-        });
+        let listing = listing.filter(|it| digests.has_listing(network, *it));
+        let has_discount =
+            self.list_generations(&digests.address).count() < MAX_DISCOUNTED_ENTRY_COUNT;
         let doubling_count = entry_count.min(MAX_UNLISTED_COUNT - 1) / DOUBLING_ENTRY_COUNT;
         let (max_count, doubling_count) = match listing {
-            Some(Listing::Desk(_)) => (MAX_REVOCATION_COUNT, 0),
-            Some(Listing::Domain(_)) => (MAX_REVOCATION_COUNT, doubling_count),
+            Some(Listing::Desk(_)) if has_discount => (MAX_REVOCATION_COUNT, 0),
+            Some(_) => (MAX_REVOCATION_COUNT, doubling_count),
             None => (MAX_UNLISTED_COUNT, doubling_count),
         };
         let record_difficulty = network.get_config().parameters.record_difficulty;

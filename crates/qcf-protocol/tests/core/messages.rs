@@ -28,8 +28,12 @@ fn a_registration_step_is_costly_only_with_a_long_email() {
             time_s: 0,
             scope: Default::default(),
         };
-        let request =
-            RegistrationRequest { epoch: 0, claim, step: Step::RedeemEmail(vec![0; size]) };
+        let request = RegistrationRequest {
+            epoch: 0,
+            claim,
+            step: Step::RedeemEmail(vec![0; size]),
+            delegation: None,
+        };
         Request::is_costly(&Request::Registration(request.into()).encode())
     };
     assert_eq!([1000, 5000].map(is_costly), [false, true]);

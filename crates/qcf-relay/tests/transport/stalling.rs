@@ -263,7 +263,12 @@ async fn list_uploads_after_stalls(is_third_silent: bool) -> (bool, bool) {
         time_s: 0,
     };
     let step = Step::RedeemEmail(vec![0; 200_000]);
-    let request = Request::Registration(Box::new(RegistrationRequest { epoch: 0, claim, step }));
+    let request = Request::Registration(Box::new(RegistrationRequest {
+        epoch: 0,
+        claim,
+        step,
+        delegation: None,
+    }));
     let transport =
         RelayTransport::with_proxy(&cluster.relay_entries, proxy.get_address().to_string());
     tokio::select! {

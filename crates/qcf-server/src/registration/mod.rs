@@ -23,7 +23,8 @@ use qcf_net::core::CertificateCache;
 use qcf_protocol::{
     Network, Rejection, Response, ServerIndex,
     registration::{
-        Claim, Refusal, RegistrationRequest, RegistrationResponse, RevocationList, Step, to_seconds,
+        Claim, Delegation, Refusal, RegistrationRequest, RegistrationResponse, RevocationList,
+        Step, to_seconds,
     },
 };
 
@@ -139,7 +140,7 @@ impl Registrar {
     }
 
     async fn run_step(&self, request: RegistrationRequest, context: Context) -> StepResult {
-        let RegistrationRequest { epoch, claim, step } = request;
+        let RegistrationRequest { epoch, claim, step, delegation } = request;
         match epoch.cmp(&context.network.get_config().epoch) {
             std::cmp::Ordering::Less => return Err(Refusal::OutdatedEpoch.into()),
             std::cmp::Ordering::Greater => return Err(Rejection::Unavailable.into()),
@@ -149,22 +150,24 @@ impl Registrar {
             return Err(Refusal::OtherGeneration.into());
         }
         let state = self.0.clone();
+        let proof_claim =
+            delegation.as_ref().map_or_else(|| claim.clone(), |it| it.get_proof_claim(&claim));
         match step {
             Step::Challenge(work) => {
-                let send_code = move || state.challenger.send_code(&claim, &work, &context);
+                let send_code = move || state.challenger.send_code(&proof_claim, &work, &context);
                 self.run_on_step_pool(Stage::First, send_code).await
             }
             Step::RedeemCode(candidates) => {
-                state.challenger.check_code(&claim, &candidates, &context)?;
-                self.issue_token(claim, context).await
+                state.challenger.check_code(&proof_claim, &candidates, &context)?;
+                self.issue_token(claim, delegation, context).await
             }
-            Step::CollectEmail => self.collect_email(&claim, usize::MAX, &context),
+            Step::CollectEmail => self.collect_email(&proof_claim, usize::MAX, &context),
             Step::CollectSmallEmail { max_bytes } => {
-                self.collect_email(&claim, max_bytes as usize, &context)
+                self.collect_email(&proof_claim, max_bytes as usize, &context)
             }
             Step::RedeemEmail(message) => {
-                state.email_verifier.check_claim(&claim, &message, &context.network).await?;
-                self.issue_token(claim, context).await
+                state.email_verifier.check_claim(&proof_claim, &message, &context.network).await?;
+                self.issue_token(claim, delegation, context).await
             }
             Step::CollectShares(request) => {
                 let release =
@@ -181,8 +184,18 @@ impl Registrar {
         Ok(store.collect(claim, max_bytes, &context.network)?)
     }
 
-    async fn issue_token(&self, claim: Claim, context: Context) -> StepResult {
-        let sign_token = move || Ok(RegistrationResponse::Token(context.sign_token(&claim)));
+    async fn issue_token(
+        &self,
+        claim: Claim,
+        delegation: Option<Box<Delegation>>,
+        context: Context,
+    ) -> StepResult {
+        let sign_token = move || {
+            if let Some(delegation) = delegation {
+                delegation.verify(&context.network, &context.revocations, &claim)?;
+            }
+            Ok(RegistrationResponse::Token(context.sign_token(&claim)))
+        };
         self.run_on_step_pool(Stage::Later, sign_token).await
     }
 

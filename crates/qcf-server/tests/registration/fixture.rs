@@ -239,6 +239,7 @@ impl Fixture {
             epoch: self.get_network().get_config().epoch,
             claim: claim.clone(),
             step,
+            delegation: None,
         };
         match self.handle_registration(index, request).await {
             Response::Registration(response) => response,

@@ -11,7 +11,10 @@ use qcf_client::{Address, Error, InputError, ProfileError, ProfileErrorKind};
 
 use super::{App, form::PostedForm, format::render_address};
 use crate::{
-    describe::{describe_foreign_registration, describe_key_status, describe_warning},
+    describe::{
+        describe_foreign_registration, describe_key_status, describe_revoking_device,
+        describe_warning,
+    },
     terminal::escape_text,
 };
 
@@ -68,6 +71,9 @@ impl App {
                 Ok((profile.get_address()?, notices, profile.get_completeness()?))
             })
             .await?;
+        let device_links = html! {
+            a href="register#devices" { "See your devices" } " or " a href="register#revoke" { "revoke them" } "."
+        };
         let content = html! {
             script src="launch.js" data-secret=(self.launch_secret) {}
             p.banner.danger #stopped role="alert" hidden {}
@@ -77,13 +83,13 @@ impl App {
             @for notice in notices.iter().rev().take(MAX_NOTICE_BANNER_COUNT) {
                 .banner.danger role="alert" {
                     (describe_foreign_registration(notice).unwrap_or_default()) " "
-                    a href="register#devices" { "See your devices" } " or " a href="register#revoke" { "revoke them" } "."
+                    (device_links)
                 }
             }
             @if notices.len() > MAX_NOTICE_BANNER_COUNT {
                 .banner.danger role="alert" {
                     "In all, " (notices.len()) " unknown devices have registered this address. "
-                    a href="register#devices" { "See your devices" } " or " a href="register#revoke" { "revoke them" } "."
+                    (device_links)
                 }
             }
             @for warning in &completeness.warnings {
@@ -92,8 +98,12 @@ impl App {
                     (render_action(&format!("dismiss?id={}", warning.get_id()), "Dismiss"))
                 }
             }
-            @if let Some(warning) = completeness.key_status.filter(|_| section != Section::Address).and_then(|it| describe_key_status(it, "Register")) {
-                (render_banner(Tone::Caution, &warning))
+            @if let Some(warning) = describe_key_status(&completeness, "Register") {
+                @if describe_revoking_device(&completeness).is_some() {
+                    .banner.danger role="alert" { (warning) " " (device_links) }
+                } @else if section != Section::Address {
+                    (render_banner(Tone::Caution, &warning))
+                }
             }
             (content)
         };

@@ -119,6 +119,23 @@ def list_shown_notes(page: Page) -> list[str]:
     return page.locator(".list .note").all_inner_texts()
 
 
+def check_revoking_intruder_is_not_called_cut_off(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_tab(browser, url + "register")
+        click(page, "Check now")
+        cards = page.locator("article.device").filter(has_text="Unknown")
+        expect(cards).to_have_count(2)
+        expect(cards.first).to_contain_text("reads every request to this address")
+        expect(cards.last).to_contain_text("may have registered again")
+        for path in ("register", ""):
+            page.goto(url + path)
+            alerts = page.locator(".banner.danger:visible")
+            expect(alerts).to_have_count(2)
+            expect(alerts.last).to_contain_text("That device reads every request")
+        notice = page.locator(".list li").filter(has_text="Another device")
+        expect(notice).to_contain_text("may have registered again")
+
+
 def check_select_all_covers_what_was_listed(browser: Browser) -> None:
     kept_id, _, gone_id = (send_tip(note) for note in ("KEEP", "spam", "gone"))
     run_qcf("fetch")

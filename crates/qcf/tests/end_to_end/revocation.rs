@@ -34,6 +34,7 @@ fn seized_phone_is_cut_off_and_a_colleague_gets_back_in() {
 
     register_with(&laptop, &["--revoke-others"]).expect_error(2, "--yes");
     assert!(!list_mails(&laptop).iter().any(|mail| mail.contains("REVOKE")));
+    phone.run(&["send", COLLEAGUE, "--named", "--note", "it is Ada"]).expect_json(0);
     cluster.kill_servers(&[0]);
     let output = register_with(&laptop, &["--revoke-others", "--yes"]);
     assert_eq!(output.expect_json(0)["has_revoked_others"], true);
@@ -48,7 +49,7 @@ fn seized_phone_is_cut_off_and_a_colleague_gets_back_in() {
     let devices = laptop.run(&["devices"]).expect_json(0)["devices"].clone();
     assert_eq!([0, 1, 2].map(|index| devices[index]["is_revoked"].clone()), [false, true, true]);
 
-    phone.run(&["send", COLLEAGUE, "--named", "--note", "it is Ada"]).expect_json(0);
+    phone.run(&["send", COLLEAGUE, "--named", "--note", "it is Ada"]).expect_error(2, "revoked");
     let fetch = colleague.run(&["fetch"]).expect_json(0);
     let request = fetch["messages"].as_array().unwrap().last().unwrap();
     assert!(request["sender"].is_null() && request["revoked_sender"] == REPORTER, "{request}");
@@ -138,4 +139,20 @@ fn follow_up_that_a_revoked_device_can_forge_is_never_shown_as_from_the_same_sou
     ui.get(&format!("message?id={id}")).expect(200, "a revoked device knows the thread");
     drop(ui);
     assert_eq!(continue_thread()["is_follow_up"], true);
+}
+
+/// journal/bugs/fixed/revocation/page-101.md
+#[cfg(feature = "interop-tests")]
+#[test]
+fn owner_whom_an_intruder_has_revoked_is_warned_of_him_in_chromium() {
+    let cluster = TestCluster::launch(4);
+    let [intruder, reporter] = ["intruder", "reporter"].map(|name| cluster.create_client(name));
+    reporter.register(REPORTER);
+    intruder.register(REPORTER);
+    reporter.fetch_notes();
+    register_with(&intruder, &["--revoke-others", "--yes"]).expect_json(0);
+    reporter.run(&["fetch"]).expect_json(5);
+    crate::ui::run_tab_checks(&reporter, &["revoking_intruder_is_not_called_cut_off"]);
+    let text = reporter.build_command(&["devices"]).run_text().stdout;
+    assert_eq!(text.matches("UNKNOWN").count(), 2, "{text}");
 }

@@ -6,6 +6,7 @@
 
 mod version_3;
 mod version_4;
+mod version_5;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,8 +24,13 @@ use crate::{OutboxEntry, read::AgreedTime};
 type Step = fn(&Transaction) -> StorageResult<()>;
 
 /// The step at index `i` upgrades version `i + 1`.
-const STEPS: [Step; 4] =
-    [upgrade_version_1, upgrade_version_2, version_3::upgrade_rows, version_4::upgrade_rows];
+const STEPS: [Step; 5] = [
+    upgrade_version_1,
+    upgrade_version_2,
+    version_3::upgrade_rows,
+    version_4::upgrade_rows,
+    version_5::upgrade_rows,
+];
 
 pub(super) const FORMAT_VERSION: u32 = STEPS.len() as u32 + 1;
 

@@ -126,9 +126,7 @@ pub fn list_warnings(completeness: &Completeness, notices: &[Message]) -> Vec<St
             "{text} `qcf devices --trust {id}` marks it, and ends this warning. Otherwise, {REVOCATION_COMMAND}"
         ))
     };
-    let key_warning = completeness
-        .key_status
-        .and_then(|status| describe_key_status(status, "Run `qcf register`"));
+    let key_warning = describe_key_status(completeness, "Run `qcf register`");
     let warnings = completeness.warnings.iter().map(describe_stored).chain(key_warning);
     warnings.chain(notices.iter().filter_map(describe_notice)).collect()
 }

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     describe::{
         UNKNOWN_DEVICE_ADVICE, describe_completeness, describe_device, describe_device_list,
-        describe_exposure, format_time,
+        describe_exposure, describe_revoking_device, format_time,
     },
     outcome::{CommandResult, Report},
 };
@@ -46,6 +46,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
             "is_own": device.is_own,
             "is_this_profile": device.is_this_profile,
             "is_revoked": device.is_revoked,
+            "may_have_later_keys": device.may_have_later_keys,
             "time_ms": device.time_ms,
             "keys_start_ms": device.keys_start_ms,
             "keys_end_ms": device.label.keys_end_ms,
@@ -58,7 +59,10 @@ pub fn run(arguments: Arguments) -> CommandResult {
         "checked_time_ms": completeness.get_checked_time_ms(),
     });
     let mut paragraphs: Vec<_> = devices.iter().enumerate().map(format_device).collect();
-    if devices.iter().any(|device| !device.is_own && !device.is_revoked) {
+    let revoker = describe_revoking_device(&completeness);
+    paragraphs
+        .extend(revoker.map(|text| format!("UNKNOWN: the device that revoked this one\n  {text}")));
+    if devices.iter().any(Device::needs_warning) {
         paragraphs
             .push(format!("{UNKNOWN_DEVICE_ADVICE} `qcf devices --trust ID` marks a device, and {REVOCATION_COMMAND}"));
     }
@@ -76,7 +80,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
 fn format_device((index, device): (usize, &Device)) -> String {
     let state = match (device.is_this_profile, device.is_own) {
         (true, _) if index == 0 && device.is_revoked => "This profile, REVOKED",
-        _ if device.is_revoked => "Revoked",
+        _ if device.is_revoked && !device.needs_warning() => "Revoked",
         (true, _) if index == 0 => "This profile",
         (true, _) => "This profile's other registration",
         (false, true) => "Trusted",

@@ -7,7 +7,10 @@ use serde::Deserialize;
 
 use super::{AppState, Query};
 use crate::{
-    describe::{describe_device_list, describe_exposure, format_device_id, format_minute},
+    describe::{
+        describe_device_list, describe_exposure, describe_revoking_device, format_device_id,
+        format_minute,
+    },
     ui::{
         format::render_line,
         layout::{PageResult, Tone, render_action, render_badge},
@@ -38,6 +41,12 @@ pub fn render_devices(devices: &[Device], completeness: &Completeness) -> Markup
                 .banner.caution { p { (describe_device_list(completeness)) } (render_action("fetch?next=register", "Check now")) }
             }
             p.hint { "Anyone can choose any name. Before you trust a device, compare its id with the one that it shows for itself." }
+            @if let Some(text) = describe_revoking_device(completeness) {
+                article.card.device {
+                    p { (render_badge(Tone::Danger, "Unknown")) br; strong { "The device that revoked this one" } }
+                    p { (text) }
+                }
+            }
             @for (index, device) in devices.iter().enumerate() { (render_device(device, index == 0)) }
         }
     }
@@ -46,7 +55,7 @@ pub fn render_devices(devices: &[Device], completeness: &Completeness) -> Markup
 fn render_device(device: &Device, is_first: bool) -> Markup {
     let (tone, state, action) = match (device.is_this_profile, device.is_own) {
         (true, _) if is_first && device.is_revoked => (Tone::Danger, "This device, revoked", None),
-        _ if device.is_revoked => (Tone::Caution, "Revoked", None),
+        _ if device.is_revoked && !device.needs_warning() => (Tone::Caution, "Revoked", None),
         (true, _) if is_first => (Tone::Good, "This device", None),
         (true, _) => (Tone::Good, "This device's other registration", None),
         (false, true) => (Tone::Good, "Trusted", Some("Stop trusting")),

@@ -81,7 +81,7 @@ pub fn render_title(message: &Message) -> Markup {
                 }
             }
             MessageKind::Reply { .. } => strong { "Reply to your request" },
-            MessageKind::Notice { .. } if message.has_revoked_keys => {
+            MessageKind::Notice { .. } if message.has_revoked_keys && !message.is_foreign_registration() => {
                 strong { "Registration notice" } " " (render_badge(Tone::Caution, "Revoked device"))
             }
             MessageKind::Notice { is_own_device: true, .. } => strong { "Registration notice" },

@@ -16,7 +16,7 @@ use qcf_client::{
 use super::{AppState, devices::render_devices};
 use crate::describe_send::PROOF_EMAIL_WARNING;
 use crate::{
-    describe::{describe_key_status, format_time},
+    describe::{describe_key_status, describe_revoking_device, format_time},
     ui::{
         form::{PostedForm, TRUNCATION_WARNING},
         format::render_address,
@@ -167,10 +167,10 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
     let read_devices = app.use_profile(|it| Ok((it.get_completeness()?, it.list_devices()?)));
     let (mut completeness, devices) = read_devices.await?;
     app.polling.expire_checks(&mut completeness);
-    let (key_status, devices) = (completeness.key_status, render_devices(&devices, &completeness));
-    // Only `render_start` shows the key status itself.
+    let devices = render_devices(&devices, &completeness);
+    // `render_start` shows the key status itself, and every page warns of a revoking device.
     let key_warning = html! {
-        @if let Some(warning) = key_status.and_then(|it| describe_key_status(it, "Register")) {
+        @if let Some(warning) = describe_key_status(&completeness, "Register") && describe_revoking_device(&completeness).is_none() {
             (render_banner(Tone::Caution, &warning))
         }
     };
@@ -236,13 +236,10 @@ fn render_confirmation(address: &Address, form: &StartForm) -> Markup {
 
 async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageError> {
     let read_keys = app.use_profile(|profile| {
-        Ok((
-            profile.get_address()?,
-            profile.get_key_periods()?,
-            profile.get_completeness()?.key_status,
-        ))
+        Ok((profile.get_address()?, profile.get_key_periods()?, profile.get_completeness()?))
     });
-    let (address, key_periods, key_status) = read_keys.await?;
+    let (address, key_periods, completeness) = read_keys.await?;
+    let key_status = completeness.key_status;
     let schedule = *app.client.get_core().get_network().get_schedule();
     let keys_end_ms = key_periods.map(|periods| schedule.get_period_end_ms(*periods.end()));
     Ok(html! {
@@ -264,8 +261,8 @@ async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageEr
             @if let Some(address) = &address {
                 input type="hidden" name="address" value=(address.as_str());
                 p {
-                    @if let Some(status @ KeyStatus::Revoked { .. }) = key_status {
-                        (describe_key_status(status, "Renew the keys").unwrap_or_default())
+                    @if let Some(KeyStatus::Revoked { .. }) = key_status {
+                        (describe_key_status(&completeness, "Renew the keys").unwrap_or_default())
                     } @else if let Some(end_ms) = keys_end_ms {
                         "The keys of this device read requests up to " (format_time(end_ms)) "."
                     } @else { "The keys of this device have run out." }

@@ -157,6 +157,27 @@ fn each_false_proof_is_refused_with_its_reason_and_the_true_one_still_works() {
     assert_address_is_not_stored(&fixture.cluster);
 }
 
+/// journal/bugs/fixed/revocation/desk-106.md
+#[test]
+fn one_email_revokes_in_a_later_call_and_earns_an_earlier_copy_of_the_profile_no_keys() {
+    let fixture = Fixture::launch();
+    let [owner, thief] = ["owner", "thief"].map(|name| fixture.cluster.create_client(name));
+    let (file, arguments) = (
+        fixture.cluster.get_path("proof.eml"),
+        ["register", REPORTER, "--email", "--revoke-others", "--yes", "--timeout-s", "0"],
+    );
+    let output = owner.build_command(&arguments).with_option("--email-file", &file).run_json();
+    output.expect_error(1, "has not reached an intake server");
+    let message = fixture.sign("news.example", false, &fs::read_to_string(file).unwrap());
+    fixture.deliver_and_resume(&owner, REPORTER, &message).expect_error(2, "--revoke-others");
+    fs::create_dir_all(&thief.profile).unwrap();
+    fs::copy(owner.profile.join("profile.db"), thief.profile.join("profile.db")).unwrap();
+
+    assert_eq!(owner.run(&arguments).expect_json(0)["has_revoked_others"], true);
+    thief.run(&arguments).expect_error(1, "has not reached an intake server");
+    thief.run(&["fetch"]).expect_error(2, "no mailbox");
+}
+
 #[test]
 fn alias_that_only_receives_needs_the_challenge_proof() {
     let fixture = Fixture::launch();

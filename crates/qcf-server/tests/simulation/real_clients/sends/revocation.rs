@@ -20,8 +20,18 @@ use qcf_protocol::{
 use qcf_store::fault_injection::PowerLoss;
 
 mod follow_ups;
+mod resumption;
+mod verdicts;
 
 use super::{outcomes::skip_time, *};
+
+/// The requests of a revoking call. A block has the revocation from the third on.
+const REVOCATION_STEPS: [fn(&Request) -> bool; 4] = [
+    |it| matches!(it, Request::Registration(it) if matches!(it.step, Step::RedeemCode(_))),
+    |it| matches!(it, Request::Mixing(it) if matches!(**it, MixingRequest::Revoke { .. })),
+    |it| matches!(it, Request::Submit(_)),
+    |it| matches!(it, Request::Registration(it) if matches!(it.step, Step::CollectShares(_))),
+];
 
 /// Loses the requests that match while `is_active`.
 struct LostRequests {
@@ -483,16 +493,16 @@ fn a_named_request_of_a_revoked_device_is_not_verified_and_its_reply_arrives() {
         let address = Address::parse("bo@news.example").unwrap();
         cluster.register_user(&bo, &address).await;
         cluster.fetch_inbox(&bo).await;
-        let laptop = cluster.create_user();
-        revoke_others(cluster, &laptop).await;
         let recipient = Recipient::Address { address: address.as_str().into(), is_named: true };
-        let draft = Draft::new(recipient, "it is me");
+        let (draft, laptop) = (Draft::new(recipient, "it is me"), cluster.create_user());
+        let phone_report = cluster.run_client(TIMEOUT_MS, phone.send_draft(&draft)).await.unwrap();
+        revoke_others(cluster, &laptop).await;
+        let laptop_report =
+            cluster.run_client(TIMEOUT_MS, laptop.send_draft(&draft)).await.unwrap();
+        cluster.fetch_inbox(&bo).await;
         let mut ids = Vec::new();
-        for (sender, is_revoked) in [(&laptop, false), (&phone, true)] {
-            expect_receipt(
-                &cluster.run_client(TIMEOUT_MS, sender.send_draft(&draft)).await.unwrap(),
-            );
-            let id = fetch_last_message(cluster, &bo).await.id;
+        for (report, is_revoked) in [(laptop_report, false), (phone_report, true)] {
+            let id = expect_receipt(&report).compute_record_id();
             let message = bo.get_profile().get_message(&id).unwrap().unwrap();
             let sender = Some(get_address()).filter(|_| !is_revoked);
             assert_eq!(message.kind, MessageKind::Request { sender });
@@ -563,15 +573,9 @@ fn a_codename_restores_the_reply_to_a_request_under_a_generation() {
 
 #[test]
 fn a_revocation_that_is_killed_at_any_step_resumes_only_when_confirmed_and_adds_one_entry() {
-    let steps: [fn(&Request) -> bool; 4] = [
-        |it| matches!(it, Request::Registration(it) if matches!(it.step, Step::RedeemCode(_))),
-        |it| matches!(it, Request::Mixing(it) if matches!(**it, MixingRequest::Revoke { .. })),
-        |it| matches!(it, Request::Submit(_)),
-        |it| matches!(it, Request::Registration(it) if matches!(it.step, Step::CollectShares(_))),
-    ];
     Setup::for_mixing(4).run(async |cluster| {
         let sender = cluster.create_user();
-        for (index, is_lost) in (0..).zip(steps) {
+        for (index, is_lost) in (0..).zip(REVOCATION_STEPS) {
             let link = LostRequests::new(is_lost);
             let owner = cluster.create_intercepted_user(link.clone());
             let register = start_registration(cluster, &owner, create_revoking_options());
@@ -584,7 +588,7 @@ fn a_revocation_that_is_killed_at_any_step_resumes_only_when_confirmed_and_adds_
             let owner = cluster.restart_user(owner);
             expect_receipt(&send_note(cluster, &sender, "note").await);
 
-            // Once a block has the revocation, only the keys are missing.
+            // Once a block has the revocation, an ordinary registration gets the keys.
             let register = start_registration(cluster, &owner, RegisterOptions::default());
             match cluster.run_client(TIMEOUT_MS, register).await {
                 Err(Error::Register(RegisterError::UnconfirmedRevocation)) if index < 2 => {

@@ -113,7 +113,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
         if let Err(error) = archive_result {
             print_warning(format!("{error}. {}", describe_device_list(&completeness)));
         }
-        Ok(create_report(&registered, &client.get_core().get_network()))
+        Ok(create_report(&registered, &client.get_core().get_network(), options.revoke_others))
     })
 }
 
@@ -143,7 +143,7 @@ fn confirm_revocation(is_confirmed: bool) -> Result<(), CommandError> {
     }
 }
 
-fn create_report(registered: &Registered, network: &Network) -> Report {
+fn create_report(registered: &Registered, network: &Network, has_revoked: bool) -> Report {
     let Registered { credential, valid_share_count, rejected_servers, .. } = registered;
     let (first_period, last_period) =
         credential.certificate.get_claim(&credential.address).get_periods(network).into_inner();
@@ -155,7 +155,6 @@ fn create_report(registered: &Registered, network: &Network) -> Report {
         credential.address.as_str(),
         format_time(keys_end_ms),
     );
-    let has_revoked = credential.certificate.scope.is_revoking;
     if has_revoked {
         text +=
             "\nEvery other device is revoked, and can read no request that is sent from now on.";

@@ -1,6 +1,6 @@
 //! journal/bugs/fixed/revocation/revocation-follow-ups.md
 
-use qcf_client::FetchOptions;
+use qcf_client::{AnsweredReply, FetchOptions};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
     Digest, Plaintext, Record, RecordKind, Submission,
@@ -45,12 +45,7 @@ fn steal_token(cluster: &Cluster, stolen_keys: &Credential, request: &SendReport
         .derive_thread_token()
 }
 
-async fn forge_follow_up(
-    cluster: &mut Cluster,
-    token: &ThreadToken,
-    session_key: &SessionKey,
-    note: &str,
-) {
+async fn forge_follow_up(cluster: &mut Cluster, token: &ThreadToken, tag: ReplyTag, note: &str) {
     let (network, address) = (&cluster.network, get_address());
     let terms = network.get_work_terms_at(cluster.get_time_ms()).unwrap();
     let log = network.select_request_log(terms.period, &address);
@@ -60,7 +55,7 @@ async fn forge_follow_up(
         log,
         terms.expiry_s,
         &Ephemeral::from_seed(&[note.len() as u8; 32]),
-        &token.create_follow_up(note.as_bytes(), ReplyTag::new(session_key)).unwrap(),
+        &token.create_follow_up(note.as_bytes(), tag).unwrap(),
     );
     submit_with_work(cluster, Submission { log, record, work: None }).await;
 }
@@ -97,13 +92,13 @@ fn only_the_answer_to_a_later_reply_proves_the_source_of_a_thread_that_a_revoked
         assert_eq!(fetch_follow_ups(cluster, &owner).await, [&["early"][..], &[]]);
 
         revoke_others(cluster, &owner).await;
-        forge_follow_up(cluster, &token, &stolen_session_key, "forged").await;
+        forge_follow_up(cluster, &token, ReplyTag::new(&stolen_session_key), "forged").await;
         assert_eq!(fetch_follow_ups(cluster, &owner).await, [&[][..], &["early", "forged"]]);
 
         // The thief gets the session key of a reply to his own record.
         let forged_id = owner.get_profile().list_messages().unwrap().pop().unwrap().id;
         let session_key = send_answer(cluster, &owner, &forged_id, "who?").await.unwrap();
-        forge_follow_up(cluster, &token, &session_key, "forged again").await;
+        forge_follow_up(cluster, &token, ReplyTag::new(&session_key), "forged again").await;
         continue_thread(cluster, &owner, &id, &source, "proven").await;
         let genuine_id = fetch_last_message(cluster, &owner).await.id;
         continue_thread(cluster, &owner, &genuine_id, &source, "proven again").await;
@@ -205,5 +200,29 @@ fn a_follow_up_of_a_named_request_is_unverified_if_its_device_was_revoked_before
         revoke_others(cluster, &laptop).await;
         assert_eq!(fetch_follow_ups(cluster, &bo).await, [&[][..], &["more"]]);
         assert!(bo.get_profile().get_message(&id).unwrap().unwrap().revoked_sender.is_some());
+    });
+}
+
+#[test]
+fn the_tag_of_an_earlier_build_names_its_reply_and_proves_no_source() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let ((owner, stolen_keys), source) =
+            (register_device(cluster).await, cluster.create_user());
+        let request = send_note(cluster, &source, "tip").await;
+        let (id, token) = (request.id.unwrap(), steal_token(cluster, &stolen_keys, &request));
+        cluster.fetch_inbox(&owner).await;
+        let answer_reply = async |cluster: &mut Cluster, note| {
+            send_answer(cluster, &owner, &id, "go on").await;
+            let reply_id = fetch_last_message(cluster, &source).await.id;
+            forge_follow_up(cluster, &token, ReplyTag::from_reply_id(&reply_id), note).await;
+            (reply_id, fetch_last_message(cluster, &owner).await)
+        };
+        let (reply_id, message) = answer_reply(cluster, "genuine").await;
+        assert_eq!(
+            (message.is_follow_up, message.answered_reply),
+            (true, Some(AnsweredReply::Own(reply_id)))
+        );
+        revoke_others(cluster, &owner).await;
+        assert!(answer_reply(cluster, "forged").await.1.is_unverified_follow_up);
     });
 }

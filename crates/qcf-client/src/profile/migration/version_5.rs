@@ -1,0 +1,61 @@
+//! The upgrade from format version 5.
+
+use qcf_protocol::{
+    constants::MAX_SLOT_S,
+    registration::{Claim, MAX_TIME_LEAD_S},
+};
+
+use crate::profile::{
+    Device, Identity, ProfileErrorKind, StorageResult, Transaction,
+    credential::{EarlierDeviceKey, OwnDevice},
+    devices::compute_device_id,
+};
+
+pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
+    for step in [bind_device_keys, revoke_earlier_senders] {
+        match step(transaction) {
+            // A damaged row fails only the calls that read it, as it did before.
+            Err(ProfileErrorKind::Damaged(_)) => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Earlier versions took any claim with one of the profile's device keys for its own, also a thief's.
+fn bind_device_keys(transaction: &Transaction) -> StorageResult<()> {
+    let identity = transaction.get::<Identity>(&())?;
+    let mut claims = transaction.list_unfinished_claims()?;
+    claims.extend(identity.map(|it| it.certificate.get_claim(&it.address)));
+    claims.iter().try_for_each(|claim| transaction.add_own_claim(claim))?;
+    let mut devices = transaction.list::<Device>()?;
+    devices.retain(|device| device.is_this_profile);
+    for OwnDevice(key) in transaction.list()? {
+        transaction.delete::<OwnDevice>(&key)?;
+        let Some(latest) = claims.iter().max_by_key(|claim| claim.time_s) else { continue };
+        let find_time_s = |device: &Device| {
+            let (time_s, scope) = ((device.time_ms / 1000) as u32, Default::default());
+            let claim = Claim { device_key: key, time_s, scope, ..latest.clone() };
+            (compute_device_id(&claim) == device.label.id).then_some(time_s)
+        };
+        if claims.iter().all(|claim| claim.device_key != key) {
+            let max_time_s = devices.iter().filter_map(find_time_s).min().unwrap_or(latest.time_s);
+            transaction.put(&EarlierDeviceKey { key, max_time_s })?;
+        }
+    }
+    Ok(())
+}
+
+/// Version 5 kept a sender whose device was revoked after the fetch, and did not store that device.
+fn revoke_earlier_senders(transaction: &Transaction) -> StorageResult<()> {
+    let list = transaction.get_revocations()?;
+    let Some(network_id) = transaction.get_network_id()?.filter(|_| list.get_count() > 0) else {
+        return Ok(());
+    };
+    transaction.revoke_senders(|entry, sender| {
+        let margin_s = u64::from(MAX_SLOT_S + MAX_TIME_LEAD_S);
+        let sent_s = entry.message.time_ms.map_or(0, |time_ms| time_ms / 1000 + margin_s);
+        let generation = list.get_generation_by_network_id(&network_id, sender);
+        generation.is_some_and(|it| sent_s < it.time_s.into())
+    })
+}
