@@ -7,7 +7,7 @@ use qcf_protocol::read::{Index, ReadChunk, ReadRequest, StreamProgress};
 use qcf_protocol::registration::verify_notice;
 use qcf_protocol::{
     Address, EpochRange, LogId, Nonce, ReceiptFile, Request, Response,
-    mixing::{Acceptance, ManifestRange, MixingRequest, MixingResponse},
+    mixing::{Acceptance, ManifestRange, MixingRequest, MixingResponse, UploadAnswer},
     registration::RevocationList,
 };
 
@@ -78,10 +78,14 @@ fn check_response(response: Response) {
             }
             MixingResponse::Report(_) | MixingResponse::Evidence { .. } => {}
             MixingResponse::Accepted(Acceptance { state, .. })
-            | MixingResponse::Uploaded(Acceptance { state, .. })
+            | MixingResponse::Uploaded(UploadAnswer {
+                acceptance: Some(Acceptance { state, .. }),
+                ..
+            })
             | MixingResponse::Manifests(ManifestRange { state, .. }) => {
                 _ = state.verify(CHECKPOINT.clone())
             }
+            MixingResponse::Uploaded(UploadAnswer { acceptance: None, .. }) => {}
         },
         Response::Registration(_)
         | Response::Readiness(_)

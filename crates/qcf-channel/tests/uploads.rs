@@ -18,7 +18,7 @@ use qcf_channel::{
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{
     Nonce, Rejection, Request, Response, codec,
-    mixing::{EnvelopeSubmission, MixingRequest, TermsRequest},
+    mixing::{EnvelopeSubmission, MixingRequest, PaddedUpload, TermsRequest},
     oblivious::{PROBE_PATH, REQUEST_PATH, SendBacklog, VerifiedGatewayKey},
 };
 use tokio::{
@@ -61,7 +61,10 @@ async fn start_gateway() -> (Arc<CountingHandler>, Connection, VerifiedGatewayKe
 }
 
 fn create_upload(submission: Option<EnvelopeSubmission>) -> Request {
-    Request::Mixing(Box::new(MixingRequest::Upload(submission)))
+    Request::Mixing(Box::new(MixingRequest::Upload(PaddedUpload {
+        submission,
+        ..PaddedUpload::default()
+    })))
 }
 
 /// journal/bugs/fixed/server/sync-5.md

@@ -74,9 +74,6 @@ pub const REQUEST_SIZE: usize = 384;
 pub const UPLOAD_SIZE: usize = 2432;
 /// The padded size of its response. It holds the acceptance of that submission in logs of 2^32 records.
 pub const UPLOAD_RESPONSE_SIZE: usize = 13 * 1024;
-/// A server holds that response for this long at most after one block, so that leaders who omit envelopes
-/// do not delay it. Clients allow for it before they ask another server.
-pub const MAX_UPLOAD_HOLD_MS: u64 = 2000;
 /// The padded size of every registration request.
 pub const REGISTRATION_REQUEST_SIZE: usize = 4096;
 /// A registration request whose email does not fit that size is larger by this much.

@@ -29,7 +29,7 @@ use crate::{
 /// The id of the lock that a sync holds from the commit before its upload to the one after it.
 const UPLOAD_LOCK_ID: Digest = Digest([0; 32]);
 
-/// An upload that may have left the device, and that no server has answered in time. While it exists, no
+/// An upload that may have left the device, and that no server has confirmed in time. While it exists, no
 /// other note is sealed.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct UnconfirmedUpload {
@@ -77,14 +77,14 @@ pub(super) struct StartedUpload {
 }
 
 /// What has become of a [`StartedUpload`].
-pub(super) enum UploadEnd {
-    NeverLeft,
-    Unconfirmed,
-    /// With the accepted submission, unless it was padding.
-    Confirmed(Option<Box<SentSubmission>>),
-    /// The answer came when the slot may have ended, and has the submission if that is accepted. A refused note
-    /// needs the slot's manifests, so the upload stays unconfirmed whatever it was.
-    Late(Option<Box<SentSubmission>>),
+pub(super) struct UploadEnd {
+    /// Whether padding has left in its place, because its commit or its sync was late.
+    pub is_replaced: bool,
+    /// Whether a byte of the request may have left the device.
+    pub was_sent: bool,
+    /// Otherwise a note may need the slot's manifests, so the upload stays unconfirmed whatever it was.
+    pub is_confirmed: bool,
+    pub accepted: Option<SentSubmission>,
 }
 
 /// What a sync has learned of the slot of an [`UnconfirmedUpload`].
@@ -182,22 +182,25 @@ impl Transaction<'_> {
     ) -> StorageResult<Option<Digest>> {
         let entry_id = started.entry.as_ref().map(|(id, _)| *id);
         // On a file system without locks, another sync may have repeated the upload.
-        let stored_id = self.get::<UnconfirmedUpload>(&())?.map(|upload| upload.id);
-        let accept_entry = |accepted: Option<Box<SentSubmission>>| {
-            entry_id.zip(accepted).map_or(Ok(None), |(id, sent)| self.accept_entry(id, &sent))
+        let is_own =
+            |it: &UnconfirmedUpload| started.lock.as_ref().is_some_and(|(id, _)| *id == it.id);
+        let Some(upload) = self.get::<UnconfirmedUpload>(&())?.filter(is_own) else {
+            return Ok(None);
         };
-        match end {
-            _ if started.lock.as_ref().is_none_or(|(id, _)| Some(*id) != stored_id) => Ok(None),
-            UploadEnd::Confirmed(accepted) => {
-                self.delete::<UnconfirmedUpload>(&())?;
-                accept_entry(accepted)
-            }
-            UploadEnd::Late(accepted) => accept_entry(accepted),
-            UploadEnd::NeverLeft if !started.is_repeat => {
-                self.delete::<UnconfirmedUpload>(&())?;
-                entry_id.map_or(Ok(()), |id| self.requeue_entry(id)).map(|()| None)
-            }
-            UploadEnd::NeverLeft | UploadEnd::Unconfirmed => Ok(None),
+        let has_left = end.was_sent && !end.is_replaced;
+        if started.is_repeat && !has_left {
+            return Ok(None);
+        }
+        if end.is_confirmed || !end.was_sent {
+            self.delete::<UnconfirmedUpload>(&())?;
+        } else if end.is_replaced {
+            // A note makes a commit slower, so the padding in its place is resolved like any other.
+            self.put(&UnconfirmedUpload { entry_id: None, ..upload })?;
+        }
+        match (entry_id, end.accepted) {
+            (Some(id), Some(accepted)) => self.accept_entry(id, &accepted),
+            (Some(id), None) if !has_left => self.requeue_entry(id).map(|()| None),
+            _ => Ok(None),
         }
     }
 

@@ -2,14 +2,15 @@
 //!
 //! Each request starts at a fixed time after the sync's first connection: the first step boundary after the
 //! responses that it needs. No dial waits for the profile. A note that is not ready in time waits for the next
-//! sync, so neither its work nor its commit shows. See journal/decisions/one-sync-shape.md.
+//! sync, so neither its work nor its commit shows. No answer changes when the upload's connection closes. See
+//! journal/decisions/one-sync-shape.md and journal/decisions/scheduled-upload.md.
 
 use std::{fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_protocol::{
     Digest,
-    mixing::{ManifestQuery, MixingSlot, SentSubmission, compute_work_expiry_ms},
+    mixing::{ManifestQuery, MixingSlot, SentSubmission, UploadAnswer, compute_work_expiry_ms},
 };
 use tokio::{
     sync::{oneshot, watch},
@@ -21,7 +22,7 @@ use super::sync_store::{
 };
 use crate::{
     Client, InputError, ProfileError, SyncDifference,
-    core::{FreshTerms, Operation, Outcome, Traffic, WorkPool},
+    core::{FreshTerms, Operation, Outcome, Traffic, UploadSchedule, WorkPool},
     read::has_slow_link,
 };
 
@@ -44,7 +45,7 @@ const MAX_MANIFEST_TIME: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, Default)]
 #[non_exhaustive]
 pub struct SyncUpload {
-    /// Whether a server has answered the upload, be it a note or padding.
+    /// Whether a server has answered that the upload was in time for a block, be it a note or padding.
     pub is_confirmed: bool,
     /// The outbox entries of the queued notes that the servers are now known to have accepted.
     pub accepted_ids: Vec<Digest>,
@@ -116,7 +117,9 @@ impl fmt::Display for QueueDelay {
             Self::EarlierUpload => "the outcome of an earlier upload is not known yet",
             Self::NoMailbox => "the mailbox for its replies is not ready yet",
             Self::NoSlot => "the servers offer no slot for it now",
-            Self::Network => "no server has answered, or the relay has deferred the sync",
+            Self::Network => {
+                "no server has accepted it in time, or the relay has deferred the sync"
+            }
             Self::TimeBudget => "the time budget was too short for an upload",
             Self::Storage => "the profile could not be written in time",
         })
@@ -135,7 +138,7 @@ impl Client {
             Some(upload) => Some((upload, prepare_operation().await)),
             None => None,
         };
-        // One server at a time, since a lying one can tell a note from padding.
+        // The server that gives the terms gets the upload, and a race would favor lying ones.
         let operation = prepare_operation().await.with_hedge_width(1);
         PreparedUpload { operation, last_beacon, abandoned_upload }
     }
@@ -194,11 +197,8 @@ impl UploadCall<'_> {
         let terms_time = Instant::now();
         self.wait_for_downloads(&operation).await;
         let start = self.wait_for_next_step().await;
-        let (terms, work_end, upload_time) =
-            self.schedule_upload(&operation, terms, last_beacon, start);
-        // A work window, or a slow link's downloads, would use up the upload's whole timeout.
-        let has_long_pause = work_end > start + MIN_WORK_WINDOW || has_slow_link(&operation);
-        let step_start = if has_long_pause { work_end } else { terms_time };
+        let (terms, work_end, schedule) =
+            self.schedule_upload(&operation, (terms, terms_time), last_beacon, start);
 
         let (sender, receiver) = oneshot::channel();
         let commit = async {
@@ -209,20 +209,24 @@ impl UploadCall<'_> {
             Ok::<_, ProfileError>(started)
         };
         let use_network = async {
-            sleep_until(upload_time).await;
-            let end = self.upload_once(operation, &terms, step_start, receiver).await;
+            sleep_until(schedule.start).await;
+            let is_slow = has_slow_link(&operation);
+            let upload = self.upload_once(operation, &terms, schedule, receiver);
             let time_ms = terms.terms.checkpoint.estimate_time_ms();
-            match abandoned_upload.filter(|(upload, _)| upload.slot.end_ms <= time_ms) {
-                Some((upload, operation)) => {
-                    (end, Some((upload.id, self.read_slot(operation, upload, time_ms).await)))
-                }
-                None => (end, None),
+            let resolve = async {
+                let (upload, operation) =
+                    abandoned_upload.filter(|(upload, _)| upload.slot.end_ms <= time_ms)?;
+                Some((upload.id, self.read_slot(operation, upload, time_ms).await))
+            };
+            match is_slow {
+                true => (upload.await, resolve.await),
+                false => tokio::join!(upload, resolve),
             }
         };
         let (started, (end, resolution)) = tokio::join!(commit, use_network);
 
         let mut started = started?;
-        let is_late = started.entry.is_some() && matches!(end, UploadEnd::NeverLeft);
+        let is_late = started.entry.is_some() && end.is_replaced;
         self.record_delay(is_late.then_some(QueueDelay::Storage).or(started.delay));
         self.report.lock().rejected_drafts = std::mem::take(&mut started.rejected_drafts);
         let beacon = LastBeacon(terms.terms.get_beacon().number);
@@ -244,25 +248,39 @@ impl UploadCall<'_> {
         }
     }
 
-    /// Returns the terms with the upload's slots, the end of the work window, and the time of the upload.
+    /// Returns the terms with the upload's slots, the end of the work window, and the schedule of the upload.
     /// Without a slot or enough time, the upload is padding that leaves at `start`.
     fn schedule_upload(
         &self,
         operation: &Operation,
-        terms: FreshTerms,
+        (terms, terms_time): (FreshTerms, Instant),
         last_beacon: Option<LastBeacon>,
         start: Instant,
-    ) -> (UploadTerms, Instant, Instant) {
+    ) -> (UploadTerms, Instant, UploadSchedule) {
+        let create_schedule = |upload_time: Instant| {
+            // A work window, or a slow link's downloads, would use up the step's whole timeout.
+            let has_long_pause =
+                upload_time > start + MIN_WORK_WINDOW + COMMIT_TIME || has_slow_link(operation);
+            let step_end =
+                if has_long_pause { upload_time } else { terms_time } + operation.get_timeout();
+            // The other half of the budget is for manifests and work.
+            let duration = ((self.deadline - upload_time) / 2).min(step_end - upload_time);
+            let duration = duration.max(operation.get_delay(Operation::MIN_UPLOAD_TIME));
+            operation.schedule_upload(&terms, upload_time, duration, self.deadline)
+        };
+        let list_slots = |work_end| {
+            operation.list_upload_slots(&terms, &create_schedule(work_end + COMMIT_TIME))
+        };
         let spare_time = self.deadline.checked_duration_since(start + get_reserved_time(operation));
-        let first_slot = terms.list_slots(operation, start + COMMIT_TIME).first().map(|it| it.slot);
-        let window = first_slot.map(|slot| select_work_window(&slot, last_beacon));
+        let window = list_slots(start).first().map(|it| select_work_window(&it.slot, last_beacon));
         let work_end = start + window.min(spare_time).unwrap_or_default();
-        let mut slot_keys = terms.list_slots(operation, work_end + COMMIT_TIME);
+        let mut slot_keys = list_slots(work_end);
         slot_keys.retain(|_| spare_time.is_some());
         let delay = spare_time.map_or(QueueDelay::TimeBudget, |_| QueueDelay::NoSlot);
         self.record_delay(slot_keys.is_empty().then_some(delay));
-        let upload_time = if slot_keys.is_empty() { start } else { work_end + COMMIT_TIME };
-        (UploadTerms { terms: Arc::new(terms), slot_keys }, work_end, upload_time)
+        let schedule =
+            create_schedule(if slot_keys.is_empty() { start } else { work_end + COMMIT_TIME });
+        (UploadTerms { terms: Arc::new(terms), slot_keys }, work_end, schedule)
     }
 
     async fn start_upload(
@@ -291,32 +309,32 @@ impl UploadCall<'_> {
     async fn upload_once(
         &self,
         operation: Operation,
-        terms: &UploadTerms,
-        step_start: Instant,
+        UploadTerms { terms, slot_keys }: &UploadTerms,
+        schedule: UploadSchedule,
         mut stored: oneshot::Receiver<Option<SentSubmission>>,
     ) -> UploadEnd {
-        // The device may have slept beyond the slot.
-        let time_ms = terms.terms.checkpoint.estimate_time_ms();
-        let is_open = terms.slot_keys.first().is_some_and(|it| time_ms < it.slot.end_ms);
+        // The device may have slept until other senders have left the slot.
+        let schedule = schedule.restart_if_late();
+        let is_open = operation.list_upload_slots(terms, &schedule).first() == slot_keys.first();
+        self.record_delay((!is_open).then_some(QueueDelay::Network));
+        let slot_keys = if is_open { &slot_keys[..] } else { &[] };
         let stored = stored.try_recv().ok().filter(|_| is_open);
-        let sent = stored.as_ref().and_then(Option::as_ref);
-        let is_late = || {
-            terms.slot_keys.first().is_none_or(|it| terms.terms.may_have_reached(it.slot.end_ms))
-        };
-        let upload = operation.upload_padded(sent, step_start, &is_late);
-        let result = timeout_at(self.deadline, upload).await;
+        let (is_replaced, sent) = (stored.is_none(), stored.flatten());
+        let result = operation.upload_padded(terms, &schedule, slot_keys, sent.as_ref()).await;
         self.close_connection(operation);
-        let is_confirmed = matches!(result, Ok(Ok(_)));
+
+        let was_sent = result.as_ref().err().is_none_or(|error| error.was_sent);
+        let UploadAnswer { is_settled, acceptance } = result.unwrap_or_default();
+        let has_note = sent.is_some();
+        let accepted = match sent.zip(acceptance) {
+            Some((sent, proof)) => self.client.core.verify_acceptance(sent, proof).await.ok(),
+            None => None,
+        };
+        // Only a lying server calls an upload settled without the acceptance of its note.
+        let is_confirmed = is_settled && has_note == accepted.is_some();
         self.report.lock().is_confirmed = is_confirmed;
-        let is_refused = sent.is_some() && matches!(result, Ok(Ok(None)));
-        self.record_delay((!is_confirmed || is_refused).then_some(QueueDelay::Network));
-        match result {
-            _ if stored.is_none() => UploadEnd::NeverLeft,
-            Ok(Ok(accepted)) if is_late() => UploadEnd::Late(accepted.map(Box::new)),
-            Ok(Ok(accepted)) => UploadEnd::Confirmed(accepted.map(Box::new)),
-            Ok(Err(error)) if !error.was_sent => UploadEnd::NeverLeft,
-            Ok(Err(_)) | Err(_) => UploadEnd::Unconfirmed,
-        }
+        self.record_delay((!is_confirmed).then_some(QueueDelay::Network));
+        UploadEnd { is_replaced, was_sent, is_confirmed, accepted }
     }
 
     /// Downloads the manifests of the slot of `upload`, on the connection of `operation`.
@@ -391,9 +409,9 @@ impl UploadCall<'_> {
     }
 }
 
-/// Returns the time from the end of the work window to the upload's response.
+/// Returns the least time from the end of the work window to the end of the upload.
 fn get_reserved_time(operation: &Operation) -> Duration {
-    COMMIT_TIME + operation.get_delay(Operation::PADDED_UPLOAD_DELAY)
+    COMMIT_TIME + operation.get_delay(Operation::MIN_UPLOAD_TIME)
 }
 
 /// Returns how long a sync waits for work before its upload, with a queued note or without. A device that

@@ -35,6 +35,7 @@ mod simulated_stream;
 pub(crate) mod simulation;
 mod submit;
 mod suspension;
+mod sync_uploads;
 mod temporary_proxy;
 mod thread_order;
 mod threads;

@@ -21,15 +21,15 @@ use crate::{
     transport::{DialPolicy, DialRefusal},
 };
 
-const SLOT_MS: u64 = 20 * 60 * 1000;
-const SYNC_INTERVAL_MS: u64 = 30 * 60 * 1000;
+pub(super) const SLOT_MS: u64 = 20 * 60 * 1000;
+pub(super) const SYNC_INTERVAL_MS: u64 = 30 * 60 * 1000;
 /// Its work window is longer than the shortest, as on a real network.
 const COSTLY_DIFFICULTY: u32 = 1300;
 
 /// What a relay sees of a call: its time, the index of its connection, its server and its size.
-type CallShape = (Duration, usize, u16, usize);
+pub(super) type CallShape = (Duration, usize, u16, usize);
 
-fn create_simulation() -> Arc<Simulation> {
+pub(super) fn create_simulation() -> Arc<Simulation> {
     Simulation::with_slots(4, (SLOT_MS / 1000) as u32)
 }
 
@@ -45,21 +45,21 @@ fn create_long_note() -> String {
     (0..1100).map(|_| char::from(rng.sample(rand::distr::Alphanumeric))).collect()
 }
 
-fn queue(client: &Client, draft: &Draft) -> QueueReport {
+pub(super) fn queue(client: &Client, draft: &Draft) -> QueueReport {
     client.queue_draft(draft, &SendOptions::default().with_several_records()).unwrap()
 }
 
-async fn run_sync(client: &Client) -> FetchReport {
+pub(super) async fn run_sync(client: &Client) -> FetchReport {
     client.sync(&FetchOptions::default()).await.unwrap()
 }
 
 /// Syncs half an hour after the last one.
-async fn sync_later(simulation: &Simulation, client: &Client) -> SyncUpload {
+pub(super) async fn sync_later(simulation: &Simulation, client: &Client) -> SyncUpload {
     simulation.advance_time(SYNC_INTERVAL_MS);
     run_sync(client).await.upload.unwrap()
 }
 
-async fn empty_queue(simulation: &Simulation, client: &Client) {
+pub(super) async fn empty_queue(simulation: &Simulation, client: &Client) {
     for _ in 0..8 {
         if sync_later(simulation, client).await.queued_count == 0 {
             return simulation.advance_time(5 * SLOT_MS);
@@ -69,7 +69,7 @@ async fn empty_queue(simulation: &Simulation, client: &Client) {
 }
 
 /// Returns what a relay sees of one sync with fixed random choices, and the bytes of its responses.
-async fn record_sync(
+pub(super) async fn record_sync(
     simulation: &Simulation,
     client: &Client,
 ) -> ((Vec<CallShape>, u64), SyncUpload) {
@@ -94,8 +94,7 @@ async fn record_sync(
 }
 
 fn count_envelope_uploads(calls: &[Call]) -> usize {
-    let has_envelope =
-        |it: &&Call| matches!(it.get_mixing_request(), Some(MixingRequest::Upload(Some(_))));
+    let has_envelope = |it: &&Call| matches!(it.get_mixing_request(), Some(MixingRequest::Upload(it)) if it.submission.is_some());
     calls.iter().filter(has_envelope).count()
 }
 

@@ -16,9 +16,11 @@ use qcf_protocol::{
         Acceptance, BEACON_INTERVAL_MS, BatchId, ENVELOPE_RECORD_COUNT, Envelope, EnvelopeProof,
         EnvelopeSubmission, KeyAnnouncement, ManifestEntry, ManifestPart, ManifestRange,
         ManifestSalt, MixingProof, MixingRequest, MixingResponse, MixingSlot, MixingView,
-        SendTerms, SlotKey, StoredEnvelope, TableKind, TermsRequest, WorkBeacon, get_manifest_log,
+        PaddedUpload, SendTerms, SlotKey, StoredEnvelope, TableKind, TermsRequest, UploadAnswer,
+        UploadOffer, WorkBeacon, get_manifest_log,
     },
 };
+use tokio::time::Instant;
 
 use super::simulation::{Call, Simulation, State};
 use crate::RecordBuilder;
@@ -62,6 +64,13 @@ pub struct Mixing {
     /// The records of each unfinished slot, with the behavior that their upload met.
     batches: BTreeMap<u64, Vec<(Submission, MixingBehavior)>>,
     first_unfinished_slot: u64,
+    clock_origin: Option<Instant>,
+}
+
+impl Mixing {
+    fn read_clock_ms(&mut self) -> u64 {
+        self.clock_origin.get_or_insert_with(Instant::now).elapsed().as_millis() as u64
+    }
 }
 
 impl Call {
@@ -89,7 +98,7 @@ impl Simulation {
     }
 
     /// Returns the time of the first recorded call for which `predicate` holds.
-    pub fn find_call_time(&self, predicate: fn(&Call) -> bool) -> Option<tokio::time::Instant> {
+    pub fn find_call_time(&self, predicate: fn(&Call) -> bool) -> Option<Instant> {
         self.lock().calls.iter().find(|call| predicate(call)).map(|call| call.time)
     }
 
@@ -124,16 +133,17 @@ impl State {
                     nonce_proof,
                     state,
                     keys: vec![KEY],
+                    offer: UploadOffer {
+                        clock_ms: self.mixing.read_clock_ms(),
+                        slots: 0..u64::MAX,
+                    },
                 }))
             }
             MixingRequest::Submit(submission) => {
                 self.accept(submission).map(MixingResponse::Accepted)
             }
-            MixingRequest::Upload(submission) => {
-                let padding = EnvelopeSubmission { beacon_number: 0, envelopes: Vec::new() };
-                // A real server answers a submission that it refuses like padding.
-                let result = self.accept(submission.as_ref().unwrap_or(&padding));
-                result.or_else(|_| self.accept(&padding)).map(MixingResponse::Uploaded)
+            MixingRequest::Upload(upload) => {
+                Ok(MixingResponse::Uploaded(self.answer_upload(upload)))
             }
             MixingRequest::Report(_)
             | MixingRequest::Evidence { .. }
@@ -188,6 +198,18 @@ impl State {
                 self.ledger.logs.entry(log).or_default().extend(parts);
             }
         }
+    }
+
+    /// Unlike a real server it waits neither for the release nor for the hold.
+    fn answer_upload(&mut self, upload: &PaddedUpload) -> UploadAnswer {
+        if upload.release_ms < self.mixing.read_clock_ms() {
+            return UploadAnswer::default();
+        }
+        let open_slots = self.ledger.network.get_open_slots(self.ledger.time_ms);
+        let is_settled = upload.slots.clone().all(|slot| open_slots.contains(&slot))
+            && !matches!(self.mixing.behavior, MixingBehavior::RejectUpload(_));
+        let acceptance = upload.submission.as_ref().and_then(|it| self.accept(it).ok());
+        UploadAnswer { is_settled, acceptance }
     }
 
     fn accept(&mut self, submission: &EnvelopeSubmission) -> Result<Acceptance, Rejection> {

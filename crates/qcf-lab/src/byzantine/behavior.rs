@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt, stream::BoxStream};
 use qcf_consensus::{Channel, Inbound, PeerKey, PeerSender, votes::encode_vote};
 use qcf_protocol::{
     ReadChunk, ReadRequest, Request, Response, Submission, VoteSubject,
-    mixing::{EnvelopeSubmission, MixingRequest, Transaction},
+    mixing::{EnvelopeSubmission, MixingRequest, PaddedUpload, Transaction},
 };
 use qcf_server::{
     Handler, Ledger, MixingFault, ReplicaHandle,
@@ -168,7 +168,8 @@ impl Server {
 pub fn get_envelopes(request: &Request) -> Option<&EnvelopeSubmission> {
     match request {
         Request::Mixing(request)
-            if let MixingRequest::Submit(submission) | MixingRequest::Upload(Some(submission)) =
+            if let MixingRequest::Submit(submission)
+            | MixingRequest::Upload(PaddedUpload { submission: Some(submission), .. }) =
                 &**request =>
         {
             Some(submission)

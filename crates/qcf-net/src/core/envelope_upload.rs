@@ -5,10 +5,9 @@ use std::time::Duration;
 use qcf_protocol::{
     Nonce, Request, Response, ServerIndex,
     mixing::{
-        MixingRequest, MixingResponse, SentSubmission, SlotKey, TermsRequest, VerifiedSendTerms,
-        WorkBeacon,
+        MixingRequest, MixingResponse, SentSubmission, SlotKey, TermsRequest, UploadOffer,
+        VerifiedSendTerms, WorkBeacon,
     },
-    note::MAX_PART_COUNT,
     registration::RevocationList,
 };
 use rand::RngExt;
@@ -24,17 +23,20 @@ const UPLOAD_LEAD: RoundTrips = RoundTrips(10);
 /// A slot must stay open for this long after the upload starts: three hedge rounds or a leader's crash,
 /// and a block. An envelope that has left and misses its slot is refused, and costs the user a new send.
 /// Congestion does not triple it like a hedging delay, since one late timer would then cost a send 6 s.
-const MIN_SLOT_LEAD: RoundTrips = RoundTrips(30);
+pub(super) const MIN_SLOT_LEAD: RoundTrips = RoundTrips(30);
 /// And for this many times the duration of the call for the terms, which waits for a block too.
 const TERMS_DURATION_FACTOR: u32 = 3;
 /// And for half of a long slot. Each of the two counts for this many timeouts at most.
-const MAX_LEAD_TIMEOUT_COUNT: u32 = 2;
+pub(super) const MAX_LEAD_TIMEOUT_COUNT: u32 = 2;
 
 /// Terms that are provably newer than the call that asked for them.
 pub struct FreshTerms {
     pub checkpoint: FreshCheckpoint,
     terms: VerifiedSendTerms,
-    call_duration: Duration,
+    pub(super) call_duration: Duration,
+    /// The server that has given them, and its offer.
+    pub(super) server: ServerIndex,
+    pub(super) offer: UploadOffer,
 }
 
 impl FreshTerms {
@@ -54,22 +56,11 @@ impl FreshTerms {
         self.terms.get_view().get_view().keys.last().map(|key| key.number)
     }
 
-    /// Returns whether agreed time may have reached `time_ms`, even if a relay has delayed these terms.
-    pub fn may_have_reached(&self, time_ms: u64) -> bool {
-        time_ms <= self.checkpoint.estimate_time_ms() + self.call_duration.as_millis() as u64
-    }
-
     /// Returns how long a slot of `length` must stay open after an upload of `operation` starts.
     pub fn compute_lead(&self, operation: &Operation, length: Duration) -> Duration {
         let max_lead = MAX_LEAD_TIMEOUT_COUNT * operation.get_timeout();
         let lead = (TERMS_DURATION_FACTOR * self.call_duration).max(length / 2).min(max_lead);
         lead.max(operation.get_delay(MIN_SLOT_LEAD))
-    }
-
-    /// Returns as many of the slots of [`Self::select_slots`] as there are, up to those of the longest note.
-    pub fn list_slots(&self, operation: &Operation, upload_time: Instant) -> Vec<SlotKey> {
-        let mut counts = (1..=MAX_PART_COUNT).rev();
-        counts.find_map(|it| self.select_slots(operation, upload_time, it)).unwrap_or_default()
     }
 
     /// Returns the first `count` consecutive slots with keys that leave their lead to an upload at
@@ -80,15 +71,26 @@ impl FreshTerms {
         upload_time: Instant,
         count: usize,
     ) -> Option<Vec<SlotKey>> {
+        let slot_keys =
+            self.list_slots_with_lead(upload_time, |it| self.compute_lead(operation, it));
+        Some(Vec::from_iter(slot_keys.take(count))).filter(|it| it.len() == count)
+    }
+
+    /// Returns the consecutive slots with keys, from the first that stays open for `get_lead(its length)` after
+    /// `upload_time`.
+    pub(super) fn list_slots_with_lead(
+        &self,
+        upload_time: Instant,
+        get_lead: impl Fn(Duration) -> Duration,
+    ) -> impl Iterator<Item = SlotKey> {
         let network = self.checkpoint.get_network();
-        let get_slot_key = |number| self.terms.get_slot_key(network, number).ok();
+        let get_slot_key = move |number| self.terms.get_slot_key(network, number).ok();
         let mut slot_keys = self.terms.get_open_slots(network).filter_map(get_slot_key);
         let first = slot_keys.find(|SlotKey { slot, .. }| {
-            let lead =
-                self.compute_lead(operation, Duration::from_millis(slot.end_ms - slot.start_ms));
+            let lead = get_lead(Duration::from_millis(slot.end_ms - slot.start_ms));
             upload_time + lead <= self.checkpoint.to_instant(slot.end_ms)
-        })?;
-        (first.slot.number..).take(count).map(get_slot_key).collect()
+        });
+        first.into_iter().flat_map(|first| first.slot.number..).map_while(get_slot_key)
     }
 }
 
@@ -188,7 +190,7 @@ impl Operation {
             return Err(Fault::UNEXPECTED_RESPONSE);
         };
         let checkpoint = self.verify_checkpoint(server, &terms.checkpoint).await?;
-        let nonce_proof = terms.nonce_proof.clone();
+        let (nonce_proof, offer) = (terms.nonce_proof.clone(), terms.offer.clone());
         let terms = terms.verify_under(checkpoint, &nonce, known)?;
         let checkpoint = FreshCheckpoint::from_view(
             self.get_network(),
@@ -196,7 +198,7 @@ impl Operation {
             (nonce, nonce_proof),
             sleep_meter,
         )?;
-        Ok(FreshTerms { checkpoint, terms, call_duration: start.elapsed() })
+        Ok(FreshTerms { checkpoint, terms, call_duration: start.elapsed(), server, offer })
     }
 }
 

@@ -52,7 +52,7 @@ pub use self::{
     mixing_health::{BatchHealth, FaultyServer, MixingHealth},
     operation::{Fault, LastFault, Operation, TimeoutError, Traffic},
     outcome::{OfferError, Outcome, Refusal, SendFailure, UnknownCause, UploadError},
-    padded_upload::PaddedUploadError,
+    padded_upload::{PaddedUploadError, UploadSchedule},
     read::{FetchEvent, FetchPlan, Fetched, Freshness, LogRange},
     timing::{MAX_CALL_DURATION, RoundTrips, Stopwatch, Timing},
     work::{WorkState, resume_work, solve_work},

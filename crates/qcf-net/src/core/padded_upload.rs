@@ -1,35 +1,76 @@
-//! The one upload of a sync, which looks the same with envelopes and without.
+//! The one upload of a sync. Its times are fixed before it leaves, and no answer changes them.
+//!
+//! See journal/decisions/scheduled-upload.md.
 
 use std::time::Duration;
 
 use qcf_protocol::{
-    Rejection, Request,
-    constants::MAX_UPLOAD_HOLD_MS,
-    mixing::{MixingRequest, MixingResponse, SentSubmission},
+    Request, VerifyError,
+    mixing::{
+        Acceptance, MAX_RELEASE_DELAY_MS, MAX_UPLOAD_HOLD_MS, MixingRequest, MixingResponse,
+        PaddedUpload, SentSubmission, SlotKey, UploadAnswer,
+    },
+    note::MAX_PART_COUNT,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
-    Fault, Operation, RoundTrips, TimeoutError, Timing, envelope_upload::to_mixing_response,
-    submit::Attempts,
+    Core, Fault, FreshTerms, Operation, RoundTrips, TimeoutError,
+    envelope_upload::{MAX_LEAD_TIMEOUT_COUNT, MIN_SLOT_LEAD, to_mixing_response},
 };
+use crate::blocking::run_blocking;
 
-/// Leaves one server the time for a block and its hold.
-const MIN_TIMEOUT: Duration = Duration::from_millis(2 * MAX_UPLOAD_HOLD_MS);
-/// The time from a response to the return, which hides how many proofs have been verified.
-const VERIFICATION_TIME: RoundTrips = RoundTrips(2);
+/// What the way to the server may take beyond the call for the terms: a lost packet and a late timer.
+const RELEASE_MARGIN: Duration = Duration::from_secs(1);
+/// Two blocks, and some leaders that fail or omit envelopes.
+const MIN_HOLD: Duration = Duration::from_secs(3);
+/// If blocks are slow, the hold is this many times the call for the terms, which waits for one.
+const HOLD_FACTOR: u32 = 4;
+/// What the answer's way may take beyond the call for the terms.
+const ANSWER_MARGIN: Duration = Duration::from_millis(500);
+
+/// The times of an upload. They follow from the terms and the time budget, and never from a note.
+#[derive(Clone, Copy, Debug)]
+pub struct UploadSchedule {
+    /// When it leaves the device.
+    pub start: Instant,
+    /// From `start` until the server forwards it. It expires then if it has not arrived.
+    release_delay: Duration,
+    /// From then until the server answers.
+    hold: Duration,
+    /// From then until the connection closes.
+    answer_time: Duration,
+    /// The end of the time budget.
+    deadline: Instant,
+}
 
 /// No server has answered a padded upload.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct PaddedUploadError {
     /// Whether a byte of it may have left the device.
     pub was_sent: bool,
-    pub cause: TimeoutError,
+}
+
+impl UploadSchedule {
+    /// Returns a schedule that starts now if half of the time for the way to the server has passed since
+    /// `start`, as after a suspension.
+    pub fn restart_if_late(self) -> Self {
+        let is_late = self.start.elapsed() > self.release_delay / 2;
+        Self { start: if is_late { Instant::now() } else { self.start }, ..self }
+    }
+
+    fn get_release_time(&self) -> Instant {
+        self.start + self.release_delay
+    }
+
+    fn get_close_time(&self) -> Instant {
+        self.deadline.min(self.get_release_time() + self.hold + self.answer_time)
+    }
 }
 
 impl Operation {
-    /// The hedging delay. A server answers after one block and its hold, and nobody waits for a sync's upload.
-    pub const PADDED_UPLOAD_DELAY: RoundTrips = RoundTrips(32);
+    /// The least time from the start of an upload to its end in which it can send a note.
+    pub const MIN_UPLOAD_TIME: RoundTrips = RoundTrips(32);
 
     /// Makes the first check of the dial policy now. That reads the profile, which would delay the dial by a
     /// time that depends on the profile's contents if a commit were running.
@@ -42,48 +83,94 @@ impl Operation {
         self.connect("a fresh checkpoint", self.start_stopwatch()).await
     }
 
-    /// Uploads `sent`, and returns it with its acceptance. Without `sent` it uploads padding, with the same
-    /// sizes, times and choice of servers. Tries until one timeout after `step_start`, so that the pause before an
-    /// upload does not lengthen a sync in an outage.
+    /// Returns the schedule of an upload at `start`, with all its parts shortened to fit `max_duration`
+    /// and `deadline`.
+    pub fn schedule_upload(
+        &self,
+        terms: &FreshTerms,
+        start: Instant,
+        max_duration: Duration,
+        deadline: Instant,
+    ) -> UploadSchedule {
+        let from_ms = |duration_ms: u16| Duration::from_millis(duration_ms.into());
+        let link_time = terms.call_duration + self.get_link_margin();
+        let durations = [
+            (RELEASE_MARGIN + link_time).min(from_ms(MAX_RELEASE_DELAY_MS)),
+            (HOLD_FACTOR * terms.call_duration).clamp(MIN_HOLD, from_ms(MAX_UPLOAD_HOLD_MS)),
+            ANSWER_MARGIN + link_time,
+        ];
+        let max_duration = max_duration.min(deadline - start);
+        let scale = max_duration.div_duration_f64(durations.iter().sum()).min(1.0);
+        let [release_delay, hold, answer_time] = durations.map(|it| it.mul_f64(scale));
+        UploadSchedule { start, release_delay, hold, answer_time, deadline }
+    }
+
+    /// Returns the slots that an upload with `schedule` can take, up to those of the longest note.
     ///
-    /// `is_late` says whether the slot may have ended. Honest servers then refuse `sent` and not padding, so a
-    /// refusal ends the upload too, and the result is `None`.
+    /// The first depends only on the time of the release, and is that of a direct send on a fast link. A lead
+    /// that followed the measured link would let a watcher steer the upload into a slot that nobody else uses.
+    pub fn list_upload_slots(&self, terms: &FreshTerms, schedule: &UploadSchedule) -> Vec<SlotKey> {
+        let timing = self.get_timing();
+        let get_lead = |slot_length: Duration| {
+            let lead = (slot_length / 2).min(MAX_LEAD_TIMEOUT_COUNT * timing.timeout);
+            lead.max(MIN_SLOT_LEAD.0 * timing.round_trip)
+        };
+        let slot_keys = terms.list_slots_with_lead(schedule.get_release_time(), get_lead);
+        let is_offered = |it: &SlotKey| terms.offer.slots.contains(&it.slot.number);
+        slot_keys.take(MAX_PART_COUNT).take_while(is_offered).collect()
+    }
+
+    /// Uploads `sent`, or padding, to the server of `terms`, and asks no other. `slot_keys` are those of
+    /// [`Self::list_upload_slots`]. It returns at the end of `schedule` whatever the server does, unless the
+    /// link is still busy with the answer then. Nothing in the answer is verified.
     pub async fn upload_padded(
         &self,
+        terms: &FreshTerms,
+        schedule: &UploadSchedule,
+        slot_keys: &[SlotKey],
         sent: Option<&SentSubmission>,
-        step_start: Instant,
-        is_late: &(impl Fn() -> bool + Sync),
-    ) -> Result<Option<SentSubmission>, PaddedUploadError> {
-        let submission = sent.map(|sent| sent.get_submission().clone());
-        let request = &Request::Mixing(Box::new(MixingRequest::Upload(submission)));
-        let attempts = &Attempts::default();
-        let attempt = |server| async move {
-            let response = self.call_with_expiry(server, request, attempts).await?;
-            let (arrival_time, response) = (Instant::now(), response.ok_or(Rejection::Expired)?);
-            let MixingResponse::Uploaded(acceptance) = to_mixing_response(response)? else {
-                return Err(Fault::UNEXPECTED_RESPONSE);
-            };
-            let checkpoint = self.verify_checkpoint(server, &acceptance.checkpoint).await?;
-            let accepted = match sent {
-                Some(_) if acceptance.envelopes.is_empty() && is_late() => None,
-                Some(_) if acceptance.envelopes.is_empty() => Err(Rejection::Unavailable)?,
-                Some(sent) => {
-                    Some(sent.with_acceptance(&self.get_network(), acceptance, checkpoint)?)
-                }
-                None => None,
-            };
-            Ok((arrival_time, accepted))
+    ) -> Result<UploadAnswer, PaddedUploadError> {
+        let (stopwatch, now) = (self.start_stopwatch(), Instant::now());
+        let release_age = terms.checkpoint.get_age() + (schedule.get_release_time() - now);
+        let first_slot = slot_keys.first().map_or(0, |it| it.slot.number);
+        let request = Request::Mixing(Box::new(MixingRequest::Upload(PaddedUpload {
+            release_ms: terms.offer.clock_ms.saturating_add(release_age.as_millis() as u64),
+            hold_ms: schedule.hold.as_millis() as u16,
+            epoch: self.get_network().get_config().epoch,
+            slots: first_slot..first_slot + slot_keys.len() as u64,
+            submission: sent.map(|sent| sent.get_submission().clone()),
+        })));
+        let call = async {
+            match to_mixing_response(self.call(terms.server, &request).await?)? {
+                MixingResponse::Uploaded(answer) => Ok(answer),
+                _ => Err(Fault::UNEXPECTED_RESPONSE),
+            }
         };
-        let timing = *self.get_timing();
-        let timeout = timing.timeout.saturating_sub(step_start.elapsed());
-        let timeout = timeout.max(MIN_TIMEOUT.min(timing.timeout));
-        let operation = self.with_timing(Timing { timeout, ..timing });
-        let result = operation
-            .run_hedged("the answer to an upload", Self::PADDED_UPLOAD_DELAY, attempt)
-            .await;
-        let (_, (arrival_time, accepted)) =
-            result.map_err(|cause| PaddedUploadError { was_sent: attempts.was_sent(), cause })?;
-        sleep_until(arrival_time + timing.round_trip * VERIFICATION_TIME.0).await;
-        Ok(accepted)
+        let close_time = schedule.get_close_time();
+        let call = self.run_with_timeout(stopwatch, || close_time - now, call);
+        let result = timeout_at(schedule.deadline, call).await.ok().flatten();
+        sleep_until(close_time).await;
+        result.ok_or(PaddedUploadError { was_sent: true })?.map_err(|fault| {
+            let was_sent = !matches!(&fault, Fault::Transport(error) if !error.was_sent);
+            self.record_fault(terms.server, fault);
+            PaddedUploadError { was_sent }
+        })
+    }
+}
+
+impl Core {
+    /// Returns `sent` with the `acceptance` of an [`UploadAnswer`]. It makes no call, and runs on another
+    /// thread, since this one may be the one that closes the connection.
+    pub async fn verify_acceptance(
+        &self,
+        sent: SentSubmission,
+        acceptance: Acceptance,
+    ) -> Result<SentSubmission, VerifyError> {
+        let network = self.get_network();
+        run_blocking(move || {
+            let checkpoint = acceptance.checkpoint.clone().verify(&network)?;
+            sent.with_acceptance(&network, acceptance, checkpoint)
+        })
+        .await
     }
 }

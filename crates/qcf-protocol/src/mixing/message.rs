@@ -7,7 +7,7 @@ use qcf_mixnet::EncryptionKey;
 
 use super::{
     Acceptance, BatchId, EnvelopeSubmission, KeyAnnouncement, MixingError, MixingProof,
-    MixingReport, ProofKind, SlotKey, VerifiedMixingView,
+    MixingReport, PaddedUpload, ProofKind, SlotKey, UploadAnswer, UploadOffer, VerifiedMixingView,
 };
 use crate::{
     Checkpoint, HeadProof, Network, Nonce, NonceProof, ServerIndex, VerifiedCheckpoint,
@@ -35,9 +35,9 @@ pub enum MixingRequest {
     Revoke { revocation: Box<Revocation>, start: u32 },
     /// Asks for the evidence file of a fault in a report, from `offset` on.
     Evidence { server: ServerIndex, kind: ProofKind, offset: u64 },
-    /// The upload of a sync, with envelopes or as padding. Both have one size, and are answered after the
-    /// same wait with [`MixingResponse::Uploaded`].
-    Upload(Option<EnvelopeSubmission>),
+    /// The upload of a sync, with envelopes or as padding. Both have one size, and are answered at the
+    /// time that they name with [`MixingResponse::Uploaded`].
+    Upload(PaddedUpload),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,8 +52,7 @@ pub enum MixingResponse {
         bytes: Vec<u8>,
         size: u64,
     },
-    /// It has no envelope for padding, and for a submission that the server refuses.
-    Uploaded(Acceptance),
+    Uploaded(UploadAnswer),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,6 +71,7 @@ pub struct SendTerms {
     /// One for each announcement of `state`.
     pub keys: Vec<EncryptionKey>,
     pub revocations: RevocationSuffix,
+    pub offer: UploadOffer,
 }
 
 #[derive(Clone, Debug)]

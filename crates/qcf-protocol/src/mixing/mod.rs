@@ -14,6 +14,7 @@ mod slot;
 mod state;
 mod tables;
 mod transaction;
+mod upload;
 
 pub use acceptance::{Acceptance, EnvelopeProof, VerifiedAcceptance};
 pub use envelope::{
@@ -38,6 +39,9 @@ pub use tables::{Retention, TableKind, get_manifest_log};
 pub use transaction::{
     Attestations, DkgStep, HopCertificate, HopId, HopStatement, SignedHop, SignedStatement,
     SliceCertificate, SliceResult, Statement, Transaction,
+};
+pub use upload::{
+    MAX_RELEASE_DELAY_MS, MAX_UPLOAD_HOLD_MS, PaddedUpload, UploadAnswer, UploadOffer,
 };
 
 use crate::{ServerIndex, registration::RevocationError, roster::get_fault_limit};

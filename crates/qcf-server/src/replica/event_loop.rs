@@ -13,7 +13,7 @@ use qcf_consensus::{EngineEvent, Inbound, Runtime};
 use super::{
     Completion, Replica,
     handle::Command,
-    pending::pending_pool::ChainView,
+    pending::{pending_pool::ChainView, upload::EnvelopeQueueState},
     read_time,
     storage::disk::{is_disk_full, spawn_blocking_task},
     time::RoundTrips,
@@ -150,6 +150,10 @@ impl<E: Runtime> Replica<E> {
             }
             Command::CommitNonce(nonce, reply) => self.pending.nonces.insert(nonce, reply),
             Command::AttestNonce(nonce, reply) => self.attester.insert_nonce(nonce, reply),
+            Command::ReadEnvelopeQueue(reply) => {
+                let (height, now_ms) = (self.chain.get_committed().height, self.time.now_ms);
+                let _ = reply.send(EnvelopeQueueState::new(&self.pending.mempool, height, now_ms));
+            }
             Command::ProposeChange(change) => self.propose_change(change),
             Command::ListReadiness(digest, reply) => {
                 let _ = reply.send(self.handover.list_statements(&digest));

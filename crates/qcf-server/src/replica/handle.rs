@@ -13,7 +13,10 @@ use qcf_protocol::{
     mixing::Transaction,
 };
 use qcf_store::Store;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::Instant,
+};
 
 use super::{
     State, Status,
@@ -22,7 +25,7 @@ use super::{
     freshness::attester::AttestationReply,
     growth::GrowthMonitor,
     mixing::BlobStore,
-    pending::{mempool::OutcomeReply, nonces::NonceReply},
+    pending::{mempool::OutcomeReply, nonces::NonceReply, upload::EnvelopeQueueState},
     status::StatusTimer,
     storage::disk::{omit_damaged, read_page},
 };
@@ -55,12 +58,15 @@ pub struct ReplicaHandle {
     /// such an error already.
     pub(super) storage_errors: mpsc::Sender<qcf_store::Error>,
     pub(super) round_trip: Duration,
+    /// The zero of the clock by which uploads are scheduled.
+    pub(super) clock_origin: Instant,
 }
 
 pub(super) enum Command {
     Submit(Box<Candidate>, OutcomeReply),
     CommitNonce(Nonce, NonceReply),
     AttestNonce(Nonce, AttestationReply),
+    ReadEnvelopeQueue(oneshot::Sender<EnvelopeQueueState>),
     /// A verified change.
     ProposeChange(Box<Change>),
     ListReadiness(Digest, oneshot::Sender<ReadinessMap>),
@@ -81,7 +87,7 @@ impl Tip {
             == Ok(self.ledger.config_digest)
     }
 
-    /// Returns whether the rules permit `transaction`, which holds no envelope, on this state.
+    /// Returns whether the rules permit `transaction` on this state, unless it repeats an envelope.
     pub(crate) fn takes_transaction(&self, transaction: &Transaction) -> bool {
         let Self { network, ledger, .. } = self;
         ledger.check_transaction(network, ledger.time_ms, transaction, |_, _| None).is_ok()

@@ -127,6 +127,7 @@ impl<E: Runtime> Replica<E> {
                 proof_cache: Arc::default(),
                 storage_errors,
                 round_trip: timeouts.round_trip,
+                clock_origin: tokio::time::Instant::now(),
             },
             commands: Some(commands),
             tasks: FuturesUnordered::new(),

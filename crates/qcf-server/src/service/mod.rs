@@ -3,13 +3,12 @@
 mod read;
 mod shedding;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use qcf_protocol::{
     EpochRange, ReadChunk, ReadRequest, Rejection, Request, Response,
-    constants::MAX_UPLOAD_HOLD_MS,
     mixing::{MixingRequest, MixingResponse},
 };
 
@@ -112,9 +111,8 @@ impl Service {
     }
 
     async fn answer_sender(&self, request: MixingRequest) -> Result<MixingResponse, Rejection> {
-        if let MixingRequest::Terms(_) | MixingRequest::Submit(_) | MixingRequest::Upload(_) =
-            request
-        {
+        // An upload follows the terms of the same server, and no other server could take it.
+        if let MixingRequest::Terms(_) | MixingRequest::Submit(_) = request {
             self.check_load()?;
         }
         Ok(match request {
@@ -124,11 +122,8 @@ impl Service {
             MixingRequest::Submit(submission) => MixingResponse::Accepted(
                 self.wait_for_commit(self.replica.submit_envelopes(submission)).await?,
             ),
-            MixingRequest::Upload(submission) => {
-                let timeout = self.replica.get_round_trip() * COMMIT_TIMEOUT
-                    + Duration::from_millis(MAX_UPLOAD_HOLD_MS);
-                let answer = tokio::time::timeout(timeout, self.replica.answer_upload(submission));
-                MixingResponse::Uploaded(answer.await.map_err(|_| Rejection::NoQuorum)??)
+            MixingRequest::Upload(upload) => {
+                MixingResponse::Uploaded(self.replica.answer_upload(upload).await)
             }
             MixingRequest::FindManifests { first, last } => {
                 MixingResponse::Manifests(self.replica.find_manifests(first, last)?)

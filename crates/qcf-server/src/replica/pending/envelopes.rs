@@ -27,6 +27,7 @@ impl ReplicaHandle {
             state: prove_mixing(&tip)?,
             keys: keys.map(|key| key.encryption_key).collect(),
             revocations: tip.get_revocations().create_suffix(request.revocation_start),
+            offer: self.create_upload_offer(&tip),
         })
     }
 
@@ -122,6 +123,6 @@ impl ReplicaHandle {
     }
 }
 
-pub(super) fn prove_mixing(tip: &Tip) -> Result<MixingProof, Rejection> {
+fn prove_mixing(tip: &Tip) -> Result<MixingProof, Rejection> {
     tip.ledger.mixing_proof.as_deref().cloned().ok_or(Rejection::Unavailable)
 }

@@ -7,4 +7,4 @@ pub(super) mod nonces;
 pub(super) mod pending_pool;
 pub(super) mod revocations;
 mod submit;
-mod upload;
+pub mod upload;

@@ -1,57 +1,139 @@
-//! Answers the upload of a sync at a time that does not depend on whether it has envelopes.
+//! Forwards and answers the upload of a sync at the times that it names, with a verdict that does not depend
+//! on whether it has envelopes.
 //!
-//! See journal/decisions/one-sync-shape.md.
+//! See journal/decisions/scheduled-upload.md.
 
 use std::time::Duration;
 
-use futures::{FutureExt, TryFutureExt};
+use borsh::BorshDeserialize;
 use qcf_protocol::{
     Nonce, Rejection,
-    constants::MAX_UPLOAD_HOLD_MS,
-    mixing::{Acceptance, EnvelopeSubmission},
+    mixing::{
+        Envelope, EnvelopeSubmission, MAX_RELEASE_DELAY_MS, MAX_SUBMISSION_ENVELOPE_COUNT,
+        MAX_UPLOAD_HOLD_MS, PaddedUpload, Transaction, UploadAnswer, UploadOffer,
+    },
 };
-use tokio::time::sleep;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
 
-use super::envelopes::prove_mixing;
-use crate::replica::{ReplicaHandle, Tip};
+use super::mempool::{Mempool, QueueKind, TransactionKind};
+use crate::replica::{
+    ReplicaHandle, Tip, consensus::candidate::Payload, handle::Command, time::to_ms,
+};
 
-/// For each server that may be faulty. A leader can take 5 round trips, and an honest one needs 3.
-const HOLD_ROUND_TRIPS_PER_FAULT: u32 = 8;
+/// The submissions of this server's clients that wait for a block, at one instant of the event loop.
+pub struct EnvelopeQueueState {
+    now_ms: u64,
+    committed_height: u64,
+    oldest_arrival_ms: Option<u64>,
+    has_capacity: bool,
+}
+
+impl EnvelopeQueueState {
+    pub fn new(mempool: &Mempool, committed_height: u64, now_ms: u64) -> Self {
+        let submissions = mempool.list_own_entries(0).filter(|entry| {
+            matches!(&entry.candidate.payload, Payload::Transaction(it) if !it.list_envelopes().is_empty())
+        });
+        let oldest_arrival_ms = submissions.map(|entry| entry.arrival_ms).min();
+        let has_capacity =
+            mempool.has_capacity(None, QueueKind::Transaction(TransactionKind::Envelopes));
+        Self { now_ms, committed_height, oldest_arrival_ms, has_capacity }
+    }
+}
 
 impl ReplicaHandle {
-    /// Answers once two blocks in a row have taken a nonce of this server, and the hold has passed since the
-    /// first. A block takes `submission` sooner than that, also after some leaders have omitted it.
-    pub async fn answer_upload(
-        &self,
-        submission: Option<EnvelopeSubmission>,
-    ) -> Result<Acceptance, Rejection> {
-        // It is queued before the proofs of `submission` are verified.
-        let first_commit = self.commit_nonce(Nonce(rand::random())).map_ok(|it| it.0).shared();
-        let wait_for_blocks = async {
-            let hold = sleep(self.compute_hold(&*first_commit.clone().await?));
-            tokio::join!(self.commit_nonce(Nonce(rand::random())), hold).0
-        };
-        // A rejection has another size than an acceptance.
+    /// Forwards the submission of `upload` at its `release_ms`, and returns `hold_ms` later. If `release_ms` has
+    /// passed or either exceeds its limit, it returns at once without looking at the submission.
+    pub async fn answer_upload(&self, mut upload: PaddedUpload) -> UploadAnswer {
+        let mut answer = UploadAnswer::default();
+        let Some(release_time) = self.find_release_time(&upload) else { return answer };
+        let answer_time = release_time + Duration::from_millis(upload.hold_ms.into());
+        sleep_until(release_time).await;
+
+        // It is queued before the proofs of the submission are verified.
+        let first_commit = self.commit_nonce(Nonce(rand::random()));
+        let submission = upload.submission.take();
         let submit = async {
-            let submission = submission?;
-            match self.submit_envelopes(submission.clone()).await {
-                // This server may lag behind the sender's terms, and does not once it has committed the nonce.
-                Err(Rejection::Unavailable | Rejection::Overloaded) => {
-                    first_commit.clone().await.ok()?;
-                    self.submit_envelopes(submission).await.ok()
-                }
-                result => result.ok(),
-            }
+            let Some(submission) = submission else { return };
+            answer.acceptance = self.submit_envelopes(submission).await.ok();
         };
-        let (commit, acceptance) = tokio::join!(wait_for_blocks, submit);
-        let (tip, _) = commit?;
-        let (checkpoint, state) = (tip.checkpoint.clone(), prove_mixing(&tip)?);
-        Ok(acceptance.unwrap_or(Acceptance { checkpoint, state, envelopes: Vec::new() }))
+        let settle = async {
+            answer.is_settled = tokio::select! {
+                biased;
+                _ = self.wait_for_tip(|tip| !tip.takes_upload(&upload)) => false,
+                result = self.wait_for_queued_envelopes(first_commit) => result.is_ok(),
+            };
+        };
+        // `submit` goes first, so that `settle` finds the submission in the queue.
+        let _ = timeout_at(answer_time, async { tokio::join!(biased; submit, settle) }).await;
+        sleep_until(answer_time).await;
+        answer
     }
 
-    fn compute_hold(&self, tip: &Tip) -> Duration {
-        let fault_limit = tip.network.get_config().roster.get_fault_limit() as u32;
-        let hold = self.get_round_trip() * HOLD_ROUND_TRIPS_PER_FAULT * fault_limit;
-        hold.min(Duration::from_millis(MAX_UPLOAD_HOLD_MS))
+    pub(super) fn create_upload_offer(&self, tip: &Tip) -> UploadOffer {
+        let mut slots = tip.network.get_open_slots(tip.ledger.time_ms);
+        let end = slots.end;
+        let start = slots.find(|&slot| tip.takes_largest_submission(slot)).unwrap_or(end);
+        let end = slots.find(|&slot| !tip.takes_largest_submission(slot)).unwrap_or(end);
+        UploadOffer { clock_ms: to_ms(self.clock_origin.elapsed()), slots: start..end }
+    }
+
+    fn find_release_time(&self, upload: &PaddedUpload) -> Option<Instant> {
+        let delay_ms = upload.release_ms.checked_sub(to_ms(self.clock_origin.elapsed()))?;
+        (delay_ms <= u64::from(MAX_RELEASE_DELAY_MS) && upload.hold_ms <= MAX_UPLOAD_HOLD_MS)
+            .then(|| self.clock_origin + Duration::from_millis(upload.release_ms))
+    }
+
+    /// Returns once two blocks in a row have taken a nonce of this server, the first being `first_commit`, and
+    /// the tip has every submission that its clients have queued by now. Honest leaders take those sooner than
+    /// the nonces. Leaders that omit one delay all uploads that wait here, whichever of them has held it.
+    async fn wait_for_queued_envelopes<T>(
+        &self,
+        first_commit: impl Future<Output = Result<T, Rejection>>,
+    ) -> Result<(), Rejection> {
+        let EnvelopeQueueState { now_ms: start_ms, has_capacity, .. } =
+            self.read_envelope_queue().await?;
+        has_capacity.then_some(()).ok_or(Rejection::Overloaded)?;
+        first_commit.await?;
+        self.commit_nonce(Nonce(rand::random())).await?;
+        loop {
+            let queue = self.read_envelope_queue().await?;
+            if queue.oldest_arrival_ms.is_none_or(|arrival_ms| arrival_ms > start_ms) {
+                let tip = self.wait_for_tip(|tip| tip.ledger.height >= queue.committed_height);
+                return tip.await.map(drop);
+            }
+            sleep(self.get_round_trip()).await;
+        }
+    }
+
+    async fn read_envelope_queue(&self) -> Result<EnvelopeQueueState, Rejection> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(Command::ReadEnvelopeQueue(reply))?;
+        receiver.await.map_err(|_| Rejection::Overloaded)
+    }
+}
+
+impl Tip {
+    /// Returns whether the rules permit any note that `upload` may hold. A new epoch evicts it.
+    fn takes_upload(&self, upload: &PaddedUpload) -> bool {
+        let mut slots = upload.slots.clone().take(MAX_SUBMISSION_ENVELOPE_COUNT);
+        self.network.get_config().epoch == upload.epoch
+            && self.is_in_latest_epoch()
+            && slots.all(|slot| self.takes_largest_submission(slot))
+    }
+
+    /// Applies the rules to envelopes without proofs, so that padding meets every limit that a note does.
+    fn takes_largest_submission(&self, slot: u64) -> bool {
+        let Some(proof) = &self.ledger.mixing_proof else { return false };
+        let create_envelope = |index| {
+            let envelope = Envelope::deserialize_reader(&mut std::io::repeat(index));
+            Envelope { slot, ..envelope.expect("an envelope decodes from any bytes") }
+        };
+        self.takes_transaction(&Transaction::Envelopes(EnvelopeSubmission {
+            beacon_number: proof.view.beacon.number,
+            envelopes: (0..MAX_SUBMISSION_ENVELOPE_COUNT as u8).map(create_envelope).collect(),
+        }))
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use qcf_client::FetchOptions;
 use qcf_protocol::{
-    Response,
+    Nonce, Response,
     constants::{UPLOAD_RESPONSE_SIZE, UPLOAD_SIZE},
-    mixing::{EnvelopeSubmission, MixingResponse},
+    mixing::{EnvelopeSubmission, MixingResponse, PaddedUpload, TermsRequest, UploadAnswer},
 };
 use qcf_server::ReplicaHandle;
 use qcf_store::fault_injection::PowerLoss;
@@ -15,6 +15,8 @@ use qcf_testing::byzantine::OmittedEnvelopes;
 use tokio::time::{Instant, sleep};
 
 use super::{long_notes::create_text, *};
+
+const RELEASE_DELAY: Duration = Duration::from_millis(1500);
 
 /// Records the size of each upload, and the size and the envelope count of each answer.
 #[derive(Default)]
@@ -34,9 +36,11 @@ impl Interceptor for UploadLog {
 
     fn alter_response(&self, _: usize, response: Response) -> Option<Response> {
         if let Response::Mixing(mixing) = &response
-            && let MixingResponse::Uploaded(acceptance) = &**mixing
+            && let MixingResponse::Uploaded(answer) = &**mixing
         {
-            self.responses.lock().push((response.encode().len(), acceptance.envelopes.len()));
+            assert!(answer.is_settled);
+            let envelope_count = answer.acceptance.as_ref().map_or(0, |it| it.envelopes.len());
+            self.responses.lock().push((response.encode().len(), envelope_count));
         }
         Some(response)
     }
@@ -69,7 +73,7 @@ fn the_largest_queued_note_has_the_sizes_of_padding_and_arrives_while_f_servers_
     });
 }
 
-/// With 28 servers and this round trip, the hold is 72 round trips. See journal/bugs/fixed/server/sync-7.md.
+/// With this round trip, the hold is 120 round trips. See journal/bugs/fixed/server/sync-7.md.
 #[test]
 fn a_large_roster_with_a_short_round_trip_answers_an_upload() {
     Setup { slot_s: 3600, ..Setup::for_mixing(28) }.run(async |cluster| {
@@ -85,22 +89,38 @@ fn a_large_roster_with_a_short_round_trip_answers_an_upload() {
     });
 }
 
-/// Gives `replica` both `submission` and padding at one instant. Returns whether it answers them at one instant.
-async fn has_one_answer_time(replica: ReplicaHandle, submission: EnvelopeSubmission) -> bool {
-    let upload = async |submission| {
-        let acceptance = replica.answer_upload(submission).await.unwrap();
-        (Instant::now(), acceptance.envelopes.len())
-    };
-    let ((note_time, accepted_count), (padding_time, _)) =
-        tokio::join!(upload(Some(submission)), upload(None));
-    assert_eq!(accepted_count, 1, "the server has refused the note");
-    note_time == padding_time
+/// Returns an upload of `submission` with the usual schedule, from new terms of `replica`.
+async fn schedule_upload(replica: &ReplicaHandle, submission: EnvelopeSubmission) -> PaddedUpload {
+    let request = TermsRequest { nonce: Nonce([7; 32]), revocation_start: 0 };
+    let terms = replica.get_send_terms(request).await.unwrap();
+    let slot = submission.envelopes[0].slot;
+    PaddedUpload {
+        release_ms: terms.offer.clock_ms + RELEASE_DELAY.as_millis() as u64,
+        hold_ms: 3000,
+        epoch: terms.checkpoint.header.epoch,
+        slots: slot..slot + 1,
+        submission: Some(submission),
+    }
+}
+
+/// Gives `replica` both `upload` and padding at one instant. Returns the answer to `upload`, after checking
+/// that padding has got the same verdict at the same time.
+async fn upload_beside_padding(replica: &ReplicaHandle, upload: PaddedUpload) -> UploadAnswer {
+    let padding = PaddedUpload { submission: None, ..upload.clone() };
+    let run_upload = async |upload| (replica.answer_upload(upload).await, Instant::now());
+    let ((answer, note_time), (padding_answer, padding_time)) =
+        tokio::join!(run_upload(upload), run_upload(padding));
+    assert_eq!(note_time, padding_time, "the time of the answer shows the note");
+    assert_eq!(answer.is_settled, padding_answer.is_settled, "the verdict shows the note");
+    assert!(answer.acceptance.is_some() || !answer.is_settled, "only a note is unresolved");
+    answer
 }
 
 /// Uploads once in each three round trips, for about 12 rotations of the leaders. Two of the seven omit
-/// envelopes, and propose as late as they can.
-fn upload_under_omitting_leaders(round_trip: Duration) {
+/// envelopes, and propose as late as they can. Returns the number of notes that are not accepted in time.
+fn upload_under_omitting_leaders(round_trip: Duration) -> usize {
     const UPLOAD_COUNT: u32 = 64;
+    let late_count = Mutex::new(0);
     Setup { slot_s: 3600, ..Setup::for_mixing(7) }.run(async |cluster| {
         let terms = cluster.get_send_terms().await;
         let slot = terms.get_open_slots(&cluster.network).start;
@@ -114,31 +134,33 @@ fn upload_under_omitting_leaders(round_trip: Duration) {
             let replica = cluster.get_replica(2 + index as usize % 5).unwrap().clone();
             async move {
                 sleep(round_trip * 3 * index).await;
-                has_one_answer_time(replica, submission).await
+                let upload = schedule_upload(&replica, submission).await;
+                let answer = upload_beside_padding(&replica, upload).await;
+                answer.acceptance.is_none()
             }
         }));
         let results = cluster.run_client(TIMEOUT_MS, join_all(uploads)).await;
-        let late_count = results.iter().filter(|is_equal| !**is_equal).count();
-        assert_eq!(late_count, 0, "the time of the answer shows the note");
+        *late_count.lock() = results.iter().filter(|is_late| **is_late).count();
     });
+    late_count.into_inner()
 }
 
 /// journal/bugs/fixed/server/sync-3.md
 #[test]
 fn leaders_that_omit_envelopes_delay_no_answer_to_an_upload() {
-    upload_under_omitting_leaders(Duration::from_millis(100));
+    assert_eq!(upload_under_omitting_leaders(Duration::from_millis(100)), 0);
 }
 
-/// An expected failure: see journal/bugs/open/server/sync-6.md.
+/// journal/bugs/fixed/server/omit-1.md
 #[test]
-#[should_panic(expected = "the time of the answer shows the note")]
 fn leaders_that_omit_envelopes_for_longer_than_the_hold_delay_no_answer() {
-    upload_under_omitting_leaders(Duration::from_millis(500));
+    let late_count = upload_under_omitting_leaders(Duration::from_millis(500));
+    assert!(late_count > 0, "the leaders have kept no note out for the whole hold");
 }
 
 /// journal/bugs/fixed/server/sync-4.md
 #[test]
-fn server_that_lags_behind_the_terms_accepts_a_note_when_it_answers_padding() {
+fn server_that_has_lagged_offers_the_latest_slots_and_accepts_a_note_when_it_answers_padding() {
     Setup { slot_s: 2, ..Setup::for_mixing(4) }.run(async |cluster| {
         cluster.get_send_terms().await;
         cluster.wait_for_members().await;
@@ -148,11 +170,68 @@ fn server_that_lags_behind_the_terms_accepts_a_note_when_it_answers_padding() {
         let terms = cluster.get_send_terms().await;
         let slot = terms.get_open_slots(&cluster.network).end - 1;
         let submission = cluster.create_send(&terms, &[slot]).submission;
-        let tip = cluster.get_replica(3).unwrap().get_serving_tip().unwrap();
-        let open_slots = cluster.network.get_open_slots(tip.checkpoint.header.time_ms);
-        assert!(!open_slots.contains(&slot));
+        let replica = cluster.get_replica(3).unwrap().clone();
+        let time_ms = replica.get_serving_tip().unwrap().checkpoint.header.time_ms;
+        assert!(!cluster.network.get_open_slots(time_ms).contains(&slot));
         cluster.peers.lock().conditions.cut_links.clear();
-        let uploads = has_one_answer_time(cluster.get_replica(3).unwrap().clone(), submission);
-        assert!(cluster.run_client(TIMEOUT_MS, uploads).await);
+        let upload = async {
+            upload_beside_padding(&replica, schedule_upload(&replica, submission).await).await
+        };
+        assert!(cluster.run_client(TIMEOUT_MS, upload).await.is_settled);
+    });
+}
+
+/// journal/bugs/fixed/server/liar-101.md
+#[test]
+fn held_upload_enters_a_block_at_its_own_time_or_never() {
+    Setup { slot_s: 3600, ..Setup::for_mixing(4) }.run(async |cluster| {
+        let terms = cluster.get_send_terms().await;
+        let slot = terms.get_open_slots(&cluster.network).start;
+        let log = cluster.network.get_mixing_slot(slot).unwrap().get_envelope_log();
+        let replica = cluster.get_replica(0).unwrap().clone();
+        let get_length = || replica.get_tip().unwrap().get_ledger().get_length(log);
+        for (delay_ms, is_on_time) in [(0, true), (1400, true), (1600, false), (23_000, false)] {
+            let (submission, start_length) =
+                (cluster.create_send(&terms, &[slot]).submission, get_length());
+            let hold_upload = async {
+                let upload = schedule_upload(&replica, submission).await;
+                let forward = async {
+                    sleep(Duration::from_millis(delay_ms)).await;
+                    upload_beside_padding(&replica, upload).await
+                };
+                let observe = async {
+                    sleep(RELEASE_DELAY).await;
+                    get_length()
+                };
+                let result = tokio::join!(forward, observe);
+                sleep(Duration::from_secs(5)).await;
+                result
+            };
+            let (answer, early_length) = cluster.run_client(TIMEOUT_MS, hold_upload).await;
+            assert_eq!(early_length, start_length, "delay_ms: {delay_ms}");
+            let outcome = (answer.is_settled, get_length() > start_length);
+            assert_eq!(outcome, (is_on_time, is_on_time), "delay_ms: {delay_ms}");
+        }
+    });
+}
+
+/// journal/bugs/fixed/server/refuse-1.md
+#[test]
+fn rules_that_refuse_a_note_leave_padding_unsettled_too() {
+    Setup { slot_s: 2, ..Setup::for_mixing(4) }.run(async |cluster| {
+        let terms = cluster.get_send_terms().await;
+        let open_slots = terms.get_open_slots(&cluster.network);
+        let replica = cluster.get_replica(0).unwrap().clone();
+        cluster.run_for(4000).await;
+        // A slot that has closed, and an epoch whose acceptance the sender could not verify.
+        for (slot, epoch_offset) in [(open_slots.start + 1, 0), (open_slots.end - 1, 1)] {
+            let submission = cluster.create_send(&terms, &[slot]).submission;
+            let upload = async {
+                let mut upload = schedule_upload(&replica, submission).await;
+                upload.epoch += epoch_offset;
+                upload_beside_padding(&replica, upload).await
+            };
+            assert!(!cluster.run_client(TIMEOUT_MS, upload).await.is_settled, "slot {slot}");
+        }
     });
 }

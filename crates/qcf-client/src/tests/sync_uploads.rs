@@ -1,0 +1,152 @@
+//! The upload of a sync beside servers that refuse it and watchers that delay it.
+
+use std::time::Duration;
+
+use qcf_protocol::{
+    Rejection,
+    mixing::{MixingRequest, PaddedUpload},
+};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    queue::{
+        SLOT_MS, SYNC_INTERVAL_MS, create_simulation, empty_queue, queue, record_sync, run_sync,
+        sync_later,
+    },
+    simulated_mixing::MixingBehavior,
+    simulation::{Behavior, Call, Simulation},
+    user::{User, create_draft, get_ada, list_notes},
+};
+use crate::{QueueDelay, core::simulate_device_sleep};
+
+/// Returns a profile without a note and one with a queued note. Both have synced before.
+async fn create_reader_and_source(simulation: &std::sync::Arc<Simulation>) -> [User; 2] {
+    let users = [User::new(simulation), User::new(simulation)];
+    for user in &users {
+        run_sync(user).await;
+    }
+    queue(&users[1], &create_draft("once"));
+    users
+}
+
+fn find_upload(calls: &[Call]) -> &PaddedUpload {
+    let upload = calls.iter().find_map(|call| match call.get_mixing_request()? {
+        MixingRequest::Upload(upload) => Some(upload),
+        _ => None,
+    });
+    upload.expect("the sync has made no upload")
+}
+
+/// journal/bugs/fixed/client/liarsync-1.md
+#[tokio::test(start_paused = true)]
+async fn no_answer_changes_the_calls_of_a_sync_or_its_end() {
+    let mut observations = Vec::new();
+    for (behavior, mixing_behavior) in [
+        (Behavior::Honest, MixingBehavior::Honest),
+        (Behavior::DropNote, MixingBehavior::Honest),
+        (Behavior::WithholdUpload, MixingBehavior::Honest),
+        (Behavior::Honest, MixingBehavior::RejectUpload(Rejection::Overloaded)),
+    ] {
+        let simulation = create_simulation();
+        let ada = User::register(&simulation, &get_ada());
+        let users = create_reader_and_source(&simulation).await;
+        simulation.set_all(behavior);
+        simulation.set_mixing_behavior(mixing_behavior);
+        for user in &users {
+            let start = Instant::now();
+            let ((calls, _), _) = record_sync(&simulation, user).await;
+            observations.push((calls, start.elapsed()));
+            assert_eq!(
+                observations.last(),
+                observations.first(),
+                "{behavior:?}, {mixing_behavior:?}"
+            );
+        }
+        simulation.set_all(Behavior::Honest);
+        simulation.set_mixing_behavior(MixingBehavior::Honest);
+        empty_queue(&simulation, &users[1]).await;
+        assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
+    }
+}
+
+/// An expected failure: see journal/bugs/open/client/liarsync-2.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the next sync shows the note")]
+async fn server_that_drops_only_notes_changes_no_later_sync() {
+    let simulation = create_simulation();
+    let mut observations = Vec::new();
+    for user in &create_reader_and_source(&simulation).await {
+        simulation.set_all(Behavior::DropNote);
+        run_sync(user).await;
+        simulation.set_all(Behavior::Honest);
+        sync_later(&simulation, user).await;
+        observations.push(simulation.take_calls().iter().any(Call::is_collection));
+    }
+    assert_eq!(observations[0], observations[1], "the next sync shows the note");
+}
+
+/// journal/decisions/scheduled-upload.md has the counts.
+#[tokio::test(start_paused = true)]
+async fn queued_note_leaves_within_a_few_syncs_beside_13_faulty_servers_of_40() {
+    const NOTE_COUNT: usize = 30;
+    // A lost upload costs two syncs, so the expected mean is 1 + 2 * 13 / 27.
+    for (behavior, max_mean) in
+        [(Behavior::Silent, 1.0), (Behavior::WithholdUpload, 3.0), (Behavior::DropNote, 3.0)]
+    {
+        let simulation = Simulation::with_slots(40, (SLOT_MS / 1000) as u32);
+        let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+        run_sync(&source).await;
+        (0..13).for_each(|server| simulation.set_behavior(server, behavior));
+        let notes = Vec::from_iter((0..NOTE_COUNT).map(|index| format!("note {index}")));
+        let mut sync_counts = Vec::new();
+        for note in &notes {
+            queue(&source, &create_draft(note));
+            let mut sync_count = 1;
+            while sync_later(&simulation, &source).await.queued_count > 0 {
+                sync_count += 1;
+                assert!(sync_count < 20, "{behavior:?}: {note} does not leave");
+            }
+            sync_counts.push(sync_count);
+        }
+        let mean = sync_counts.iter().sum::<usize>() as f64 / NOTE_COUNT as f64;
+        assert!(mean <= max_mean, "{behavior:?}: {sync_counts:?}");
+        println!("{behavior:?}: a mean of {mean:.2} syncs, {sync_counts:?}");
+        simulation.advance_time(SYNC_INTERVAL_MS);
+        assert_eq!(list_notes(&ada.fetch_fresh().await), notes);
+    }
+}
+
+/// Other senders use the current slot until 24 s before its end. See journal/bugs/fixed/server/liar-101.md.
+#[tokio::test(start_paused = true)]
+async fn slow_link_does_not_move_an_upload_to_a_slot_that_nobody_else_uses() {
+    let simulation = create_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    let slot = {
+        let ledger = &mut simulation.lock().ledger;
+        let number = ledger.network.get_open_slots(ledger.time_ms).start + 1;
+        ledger.time_ms = ledger.network.get_mixing_slot(number).unwrap().end_ms - 40_000;
+        number
+    };
+    simulation.lock().link_delay = Duration::from_millis(1500);
+    simulation.take_calls();
+    assert_eq!(run_sync(&source).await.upload.unwrap().accepted_ids.len(), 1);
+    let calls = simulation.take_calls();
+    assert_eq!(find_upload(&calls).submission.as_ref().unwrap().envelopes[0].slot, slot);
+}
+
+/// journal/bugs/fixed/client/liar-103.md
+#[tokio::test(start_paused = true)]
+async fn sync_that_sleeps_beyond_its_slot_does_not_blame_the_storage() {
+    let simulation = create_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    let suspend = async {
+        while source.get_profile().list_outbox().unwrap().is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        simulate_device_sleep(Duration::from_millis(2 * SLOT_MS));
+        simulation.advance_time(2 * SLOT_MS);
+    };
+    let (report, ()) = tokio::join!(run_sync(&source), suspend);
+    assert_eq!(report.upload.unwrap().delay, Some(QueueDelay::Network));
+    assert_eq!(source.get_profile().list_queued_drafts().unwrap().len(), 1);
+}
