@@ -58,7 +58,7 @@ Two blocks were too few against [leaders that omit envelopes](../bugs/fixed/serv
 | Answer after two blocks, with or without the acceptance, and let the next sync ask again | None while leaders are honest | A lying server could delay a note by two syncs, and a device that syncs rarely would need the manifests, which shows the note |
 | Every upload waits for all of its server's pending envelopes | None while leaders are honest | It hides a note only among the 20 uploads that wait at that server |
 | Wait for blocks of f + 1 distinct leaders | 3 to 5 s, and over 15 s when blocks are slow | It is exact, but syncs would time out under overload, and every phone would then download manifests |
-| **Hold the answer for 2 s after the first block** | 1.6 s for each sync, and a relay's connection for as long | Built. It leaves [sync-6](../bugs/open/server/sync-6.md) |
+| **Hold the answer for 2 s after the first block** | 1.6 s for each sync, and a relay's connection for as long | Built. It leaves [sync-6](../bugs/fixed/server/sync-6.md) |
 
 The client asks a second server after 3.2 s in place of 2 s. It first also tried for 4 s longer, so that it still reached five servers. But the promise check had found that a sync which loses its quorum ended after 14 s, against a promise of 12.
 So the pause before the upload now counts against its timeout, and three servers at most can answer in time. If 13 of 40 withhold their answers, 3% to 10% of the uploads then fail in place of 0.2% (computed), or about a third of those whose download took its whole 5 s. The next sync resolves them.

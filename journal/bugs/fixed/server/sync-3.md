@@ -6,7 +6,7 @@
 made the second wait the longer one, also at an honest server.
 
 **Fix.** The server holds every answer for a fixed time after the first of those blocks. [one-sync-shape](../../../decisions/one-sync-shape.md#the-hold) has the options, and
-[sync-6](../../open/server/sync-6.md) what remains.
+[sync-6](sync-6.md) what it left.
 
 **Wrong guess.** That omitting is enough. Two of seven leaders that omitted envelopes and proposed on time delayed none of 24 notes, since two nonces span about five such blocks. They must also propose late.
 

@@ -1,6 +1,6 @@
 # sync-6: leaders that omit envelopes for longer than the hold show a note
 
-**Found by** the fix of [sync-3](../../fixed/server/sync-3.md), which left it.
+**Found by** the fix of [sync-3](sync-3.md), which left it.
 
 **How it shows.** A server holds the answer to an upload for 2 s at most. If every leader in that time omits the envelopes, a note's answer is later than padding's, and the sync's watcher sees that.
 
@@ -11,7 +11,7 @@
 
 The leaders must work with the watcher. They could also tell him at what time a server gossiped an envelope, which the manual names as a limit.
 
-**Why it remains.** Only blocks of f + 1 distinct leaders prove that an honest one had its turn. That takes 3 to 5 s at 100 ms, three times that at 300 ms, and far longer under overload. A client
+**Why it first remained.** Only blocks of f + 1 distinct leaders prove that an honest one had its turn. That takes 3 to 5 s at 100 ms, three times that at 300 ms, and far longer under overload. A client
 does not know the servers' round trip, so it would give its note to further servers meanwhile, and each may be a liar. [one-sync-shape](../../../decisions/one-sync-shape.md#the-hold) has the other options.
 
-**Test.** `leaders_that_omit_envelopes_for_longer_than_the_hold_delay_no_answer` is expected to fail. It has a round trip of 500 ms, and 5 of its 64 notes are answered late.
+**Fix and test.** Those of [omit-1](omit-1.md). The test had been expected to fail, with 5 of its 64 notes answered late.
