@@ -16,6 +16,7 @@ mod seizure;
 mod syncs;
 mod tap;
 mod traffic;
+mod upload_attacks;
 mod volume;
 
 use std::{
@@ -149,7 +150,23 @@ pub fn run_sync_audit(pair_count: usize, base_port: Option<u16>) -> Result<SyncA
 fn ask_sync_questions(cluster: &TemporaryCluster, pair_count: usize) -> Result<Vec<Question>> {
     let real = create_experiment(cluster, pair_count);
     let leaky = Experiment { pair_count: MIN_CONTROL_PAIR_COUNT, is_leaky: true, ..real.clone() };
-    Ok(pair_results(real.observe_syncs()?, leaky.observe_syncs()?).collect())
+    // A sync mostly waits, so each control runs beside its experiment.
+    let (runtime, mut questions) = (tokio::runtime::Handle::current(), Vec::new());
+    for observe in [
+        Experiment::observe_syncs,
+        Experiment::observe_held_uploads,
+        Experiment::observe_refused_uploads,
+    ] {
+        let (results, controls) = std::thread::scope(|scope| {
+            let controls = scope.spawn(|| {
+                let _guard = runtime.enter();
+                observe(&leaky)
+            });
+            (observe(&real), controls.join().unwrap_or_else(|it| std::panic::resume_unwind(it)))
+        });
+        questions.extend(pair_results(results?, controls?));
+    }
+    Ok(questions)
 }
 
 fn pair_results(results: Results, controls: Results) -> impl Iterator<Item = Question> {

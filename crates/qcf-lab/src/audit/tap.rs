@@ -27,6 +27,7 @@ use tokio::time::Instant;
 use super::{
     classifier::summarize,
     link_tap::{LinkTap, LinkView},
+    upload_attacks::UploadAttack,
 };
 use crate::temporary_cluster::SERVER_COUNT;
 
@@ -59,6 +60,7 @@ struct Recorder {
     /// `idle_time` after the first use of the transport.
     release_time: OnceLock<Instant>,
     lookup_delay: Duration,
+    upload_attack: Option<Arc<UploadAttack>>,
 }
 
 struct Call {
@@ -93,6 +95,17 @@ impl Tap {
         lookup_delay: Duration,
         operation: impl Future<Output = Result<()>>,
     ) -> Result<View> {
+        self.record_under_attack(idle_time, lookup_delay, None, operation).await
+    }
+
+    /// Like [`Self::record_operation`], with `upload_attack` between the client and the recording.
+    pub async fn record_under_attack(
+        &self,
+        idle_time: Duration,
+        lookup_delay: Duration,
+        upload_attack: Option<Arc<UploadAttack>>,
+        operation: impl Future<Output = Result<()>>,
+    ) -> Result<View> {
         let idle_link_tap = self.idle_link_taps.lock().pop();
         let link_tap = match idle_link_tap {
             Some(link_tap) => link_tap,
@@ -107,6 +120,7 @@ impl Tap {
             idle_time,
             release_time: OnceLock::new(),
             lookup_delay,
+            upload_attack,
         });
         RECORDER.scope(recorder.clone(), operation).await?;
         let link = link_tap.take_view().await;
@@ -178,9 +192,14 @@ impl Transport for Tap {
         request: &Request,
         context: &OperationContext,
     ) -> Result<TransportResponse, TransportError> {
-        let transport = self.acquire_transport().await;
-        record_call(self.find_server(server), request, transport.call(server, request, context))
-            .await
+        let (transport, index) = (&self.acquire_transport().await, self.find_server(server));
+        let forward = |request: Request| async move {
+            record_call(index, &request, transport.call(server, &request, context)).await
+        };
+        match RECORDER.try_with(|recorder| recorder.upload_attack.clone()) {
+            Ok(Some(attack)) => attack.intercept_call(request, forward).await,
+            _ => forward(request.clone()).await,
+        }
     }
 }
 

@@ -11,7 +11,7 @@ fn audit_finds_no_leak_and_catches_every_control() {
     expect_exit(&output, 0);
     let audit: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(audit["failures"], json!([]));
-    assert_eq!(audit["questions"].as_array().unwrap().len(), 15);
+    assert_eq!(audit["questions"].as_array().unwrap().len(), 18);
     assert_eq!(audit["observers"].as_array().unwrap().len(), 2);
     assert!(audit["seizure"]["scanned_bytes"].as_u64().unwrap() > 100_000, "{audit}");
     let get_largest_download =
