@@ -25,7 +25,7 @@ use keys::KeyRing;
 use qcf_crypto::ed25519;
 use qcf_protocol::{
     ReadChunk, ReadRequest, Rejection, Request, Response, codec,
-    constants::REGISTRATION_REQUEST_SIZE,
+    constants::{REGISTRATION_REQUEST_SIZE, UPLOAD_SIZE},
     oblivious::{KEY_PATH, MAX_SEALED_SIZE, PADDING_PATH, PROBE_PATH, REQUEST_PATH, STREAM_PATH},
     read::MAX_CHUNK_SIZE,
 };
@@ -120,16 +120,17 @@ struct Dispatcher {
 
 impl Dispatcher {
     async fn dispatch_request(self, id: RequestId, content: impl AsRef<[u8]>) -> Response {
+        // Only uploads have this size. Envelopes would take longer to decode than padding.
+        if content.as_ref().len() == UPLOAD_SIZE && !self.uploads.insert_request(id) {
+            return Response::Rejected(Rejection::Unavailable);
+        }
         let Ok(request) = Request::decode(content.as_ref()) else {
             return Response::Rejected(Rejection::Invalid);
         };
         drop(content);
-        let is_upload = request.is_sync_upload();
-        if is_upload && !self.uploads.insert_request(id) {
-            return Response::Rejected(Rejection::Unavailable);
-        }
         // The answer to an upload is held on purpose. The terms before it show how long blocks take.
-        let _waiting = (request.is_send() && !is_upload).then(|| self.sends.track_request());
+        let _waiting =
+            (request.is_send() && !request.is_sync_upload()).then(|| self.sends.track_request());
         self.handler.handle(request).await
     }
 }
@@ -226,4 +227,34 @@ impl Service for Gateway {
 
 fn reject_read() -> BoxStream<'static, ReadChunk> {
     stream::iter([ReadChunk::Rejected(Rejection::Invalid)]).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct UnreachableHandler;
+
+    #[async_trait]
+    impl Handler for UnreachableHandler {
+        async fn handle(&self, _: Request) -> Response {
+            unreachable!("the request is malformed")
+        }
+    }
+
+    /// journal/bugs/fixed/client/sync-2.md
+    #[tokio::test]
+    async fn copy_of_an_upload_is_rejected_before_it_is_decoded() {
+        let dispatcher = Dispatcher {
+            sends: Arc::new(WaitingSends::new(Duration::from_millis(100))),
+            uploads: Arc::default(),
+            handler: Arc::new(UnreachableHandler),
+        };
+        let content = [u8::MAX; UPLOAD_SIZE];
+        let id = RequestId::from_sealed(&content).unwrap();
+        for expected in [Rejection::Invalid, Rejection::Unavailable] {
+            let response = dispatcher.clone().dispatch_request(id, content).await;
+            assert_eq!(response, Response::Rejected(expected));
+        }
+    }
 }

@@ -33,6 +33,8 @@ use std::future::pending;
 
 use qcf_protocol::{Address, Digest, LogId, ServerIndex, reply::SessionKey};
 
+#[cfg(test)]
+pub(crate) use self::sync_store::CommitDuration;
 pub use self::{
     address_hint::AddressHint,
     backup::BackupReport,

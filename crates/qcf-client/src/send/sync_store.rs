@@ -3,7 +3,7 @@
 //! Padding is stored as unconfirmed like an envelope, and resolved in the same way. Otherwise a watcher who
 //! cuts one connection would see from the next which of the two it was.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
@@ -11,6 +11,7 @@ use qcf_protocol::{
     backup::BackupNote,
     mixing::{Manifest, ManifestMatch, ManifestProgress, MixingSlot, SentSubmission, SlotKey},
 };
+use tokio::time::Instant;
 
 use super::{
     Draft, OutboxEntry, SendStatus,
@@ -21,7 +22,7 @@ use super::{
     sync_upload::QueueDelay,
 };
 use crate::{
-    Client, InputError,
+    Client, InputError, Profile, ProfileError,
     core::{FreshTerms, WorkPool},
     profile::{DirectoryLock, Entry, StorageResult, Transaction},
 };
@@ -46,6 +47,10 @@ pub(super) struct UnconfirmedUpload {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct LastBeacon(pub u32);
 
+/// The milliseconds that the last sync took to commit its [`LastBeacon`], which no note and no message changes.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct CommitDuration(pub u64);
+
 /// Its secrets are taken only in the transaction that stores their envelopes, so none is used twice.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct StoredWork(pub WorkPool);
@@ -53,6 +58,7 @@ pub(super) struct StoredWork(pub WorkPool);
 /// What earlier syncs have left. It is read before the first connection.
 pub(crate) struct SyncState {
     pub(super) last_beacon: Option<LastBeacon>,
+    pub(super) commit_duration: Duration,
     /// The unconfirmed upload, unless its own sync is still running.
     pub(super) abandoned_upload: Option<UnconfirmedUpload>,
 }
@@ -108,6 +114,13 @@ impl Entry for LastBeacon {
     fn get_key(&self) {}
 }
 
+impl Entry for CommitDuration {
+    const TABLE: &'static str = "commit_duration";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
 impl Entry for StoredWork {
     const TABLE: &'static str = "stored_work";
     type Key = ();
@@ -115,10 +128,23 @@ impl Entry for StoredWork {
     fn get_key(&self) {}
 }
 
+impl Profile {
+    /// Returns the duration of the commit, without the wait for other commits.
+    pub(super) fn store_beacon(&self, beacon: LastBeacon) -> Result<CommitDuration, ProfileError> {
+        let start = self.write(|transaction| {
+            let start = Instant::now();
+            transaction.put(&beacon).map(|()| start)
+        })?;
+        Ok(CommitDuration(start.elapsed().as_millis() as u64))
+    }
+}
+
 impl Transaction<'_> {
     pub(crate) fn load_sync_state(&self) -> StorageResult<SyncState> {
         let abandoned_upload = if self.is_locked(&UPLOAD_LOCK_ID)? { None } else { self.get(&())? };
-        Ok(SyncState { last_beacon: self.get(&())?, abandoned_upload })
+        let commit_duration =
+            Duration::from_millis(self.get(&())?.map_or(0, |CommitDuration(time_ms)| time_ms));
+        Ok(SyncState { last_beacon: self.get(&())?, commit_duration, abandoned_upload })
     }
 
     /// Returns the stored work, and the number of envelopes of the next queued note.

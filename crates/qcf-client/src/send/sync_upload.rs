@@ -18,7 +18,8 @@ use tokio::{
 };
 
 use super::sync_store::{
-    LastBeacon, SlotResult, StartedUpload, SyncState, UnconfirmedUpload, UploadEnd, UploadTerms,
+    CommitDuration, LastBeacon, SlotResult, StartedUpload, SyncState, UnconfirmedUpload, UploadEnd,
+    UploadTerms,
 };
 use crate::{
     Client, InputError, ProfileError, SyncDifference,
@@ -29,7 +30,10 @@ use crate::{
 /// Longer than the device's own work between a response and the next request.
 const STEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The time that every sync leaves for sealing a note, and for its own commit and that of its read.
-const COMMIT_TIME: Duration = Duration::from_secs(2);
+const MIN_COMMIT_TIME: Duration = Duration::from_secs(2);
+/// On a slow disk it is this many times a [`CommitDuration`]: for the read's commit and the note's, which is larger.
+const COMMIT_TIME_FACTOR: u32 = 4;
+const MAX_COMMIT_TIME: Duration = Duration::from_secs(20);
 /// A sync waits this long at most for its downloads, whose pace the sealing of a note could change.
 const MAX_DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
 /// The same on a slow link, where the upload and a download would both miss their timeouts.
@@ -86,9 +90,17 @@ pub(crate) struct DownloadGuards {
 /// What an upload takes from the profile before the first connection. No operation has connected yet.
 pub(crate) struct PreparedUpload {
     operation: Operation,
-    last_beacon: Option<LastBeacon>,
+    pauses: PauseInputs,
     /// With the operation for its manifests.
     abandoned_upload: Option<(UnconfirmedUpload, Operation)>,
+}
+
+/// What decides the pauses before an upload. None of it depends on the queue.
+struct PauseInputs {
+    last_beacon: Option<LastBeacon>,
+    commit_duration: Duration,
+    /// Whether this sync downloads the manifests of an earlier upload, and so seals no note.
+    is_resolving: bool,
 }
 
 /// One call of [`Client::run_sync_upload`].
@@ -128,7 +140,7 @@ impl fmt::Display for QueueDelay {
 
 impl Client {
     pub(crate) async fn prepare_upload(&self, state: SyncState) -> PreparedUpload {
-        let SyncState { last_beacon, abandoned_upload } = state;
+        let SyncState { last_beacon, commit_duration, abandoned_upload } = state;
         let prepare_operation = async || {
             let operation = self.core.start_operation();
             operation.prepare_dial().await;
@@ -140,7 +152,8 @@ impl Client {
         };
         // The server that gives the terms gets the upload, and a race would favor lying ones.
         let operation = prepare_operation().await.with_hedge_width(1);
-        PreparedUpload { operation, last_beacon, abandoned_upload }
+        let pauses = PauseInputs { last_beacon, commit_duration, is_resolving: false };
+        PreparedUpload { operation, pauses, abandoned_upload }
     }
 
     /// Makes the upload of a sync, and then does the work for the next queued note, until `deadline`.
@@ -183,7 +196,7 @@ impl UploadCall<'_> {
             self.record_delay(Some(QueueDelay::NoSlot));
             return Ok(());
         }
-        let PreparedUpload { operation, last_beacon, abandoned_upload } = prepared;
+        let PreparedUpload { operation, mut pauses, abandoned_upload } = prepared;
         let get_terms = async {
             operation.connect_for_terms().await?;
             self.wait_for_next_step().await;
@@ -194,45 +207,28 @@ impl UploadCall<'_> {
             self.record_delay(Some(QueueDelay::Network));
             return Ok(());
         };
-        let terms_time = Instant::now();
-        self.wait_for_downloads(&operation).await;
-        let start = self.wait_for_next_step().await;
-        let (terms, work_end, schedule) =
-            self.schedule_upload(&operation, (terms, terms_time), last_beacon, start);
-
-        let (sender, receiver) = oneshot::channel();
-        let commit = async {
-            let started = self.start_upload(&terms, work_end).await?;
-            if started.lock.is_some() {
-                let _ = sender.send(started.entry.as_ref().map(|(_, sent)| sent.clone()));
-            }
-            Ok::<_, ProfileError>(started)
-        };
-        let use_network = async {
-            sleep_until(schedule.start).await;
-            let is_slow = has_slow_link(&operation);
-            let upload = self.upload_once(operation, &terms, schedule, receiver);
-            let time_ms = terms.terms.checkpoint.estimate_time_ms();
-            let resolve = async {
-                let (upload, operation) =
-                    abandoned_upload.filter(|(upload, _)| upload.slot.end_ms <= time_ms)?;
-                Some((upload.id, self.read_slot(operation, upload, time_ms).await))
-            };
+        let (time_ms, is_slow) = (terms.checkpoint.estimate_time_ms(), has_slow_link(&operation));
+        let abandoned_upload = abandoned_upload.filter(|(upload, _)| upload.slot.end_ms <= time_ms);
+        pauses.is_resolving = abandoned_upload.is_some();
+        let (upload_guard, upload_end) = oneshot::channel::<()>();
+        let resolve = async {
+            let (upload, operation) = abandoned_upload?;
             match is_slow {
-                true => (upload.await, resolve.await),
-                false => tokio::join!(upload, resolve),
+                true => _ = upload_end.await,
+                false => _ = self.wait_for_next_step().await,
             }
+            Some((upload.id, self.read_slot(operation, upload, time_ms).await))
         };
-        let (started, (end, resolution)) = tokio::join!(commit, use_network);
+        let upload = self.commit_and_upload(operation, terms, pauses, upload_guard);
+        let (upload, resolution) = tokio::join!(biased; upload, resolve);
 
-        let mut started = started?;
+        let (terms, mut started, end, commit_duration) = upload?;
         let is_late = started.entry.is_some() && end.is_replaced;
         self.record_delay(is_late.then_some(QueueDelay::Storage).or(started.delay));
         self.report.lock().rejected_drafts = std::mem::take(&mut started.rejected_drafts);
-        let beacon = LastBeacon(terms.terms.get_beacon().number);
         let accepted_ids = profile.run_blocking(move |profile| {
             profile.write(|transaction| {
-                transaction.put(&beacon)?;
+                commit_duration.map_or(Ok(()), |duration| transaction.put(&duration))?;
                 let accepted_id = transaction.finish_upload(&started, end)?;
                 let resolved =
                     resolution.map(|(id, result)| transaction.resolve_upload(id, result));
@@ -248,19 +244,60 @@ impl UploadCall<'_> {
         }
     }
 
+    /// Runs the steps from the terms to the close of the connection, with which it drops `guard`.
+    async fn commit_and_upload<G>(
+        &self,
+        operation: Operation,
+        terms: FreshTerms,
+        pauses: PauseInputs,
+        guard: G,
+    ) -> Result<(UploadTerms, StartedUpload, UploadEnd, Option<CommitDuration>), ProfileError> {
+        let terms_time = Instant::now();
+        self.wait_for_downloads(&operation).await;
+        let start = self.wait_for_next_step().await;
+        let (terms, work_end, schedule) =
+            self.schedule_upload(&operation, (terms, terms_time), pauses, start);
+
+        let (sender, receiver) = oneshot::channel();
+        let commit = async {
+            let started = self.start_upload(&terms, work_end).await?;
+            if started.lock.is_some() {
+                let _ = sender.send(started.entry.as_ref().map(|(_, sent)| sent.clone()));
+            }
+            sleep_until(schedule.start).await;
+            let beacon = LastBeacon(terms.terms.get_beacon().number);
+            let duration = self.client.profile.run_blocking(|it| it.store_beacon(beacon)).await;
+            Ok::<_, ProfileError>((started, duration.ok()))
+        };
+        let upload = async {
+            sleep_until(schedule.start).await;
+            let end = self.upload_once(operation, &terms, schedule, receiver).await;
+            drop(guard);
+            end
+        };
+        let (end, committed) = tokio::join!(biased; upload, commit);
+        committed.map(|(started, duration)| (terms, started, end, duration))
+    }
+
     /// Returns the terms with the upload's slots, the end of the work window, and the schedule of the upload.
     /// Without a slot or enough time, the upload is padding that leaves at `start`.
     fn schedule_upload(
         &self,
         operation: &Operation,
         (terms, terms_time): (FreshTerms, Instant),
-        last_beacon: Option<LastBeacon>,
+        PauseInputs { last_beacon, commit_duration, is_resolving }: PauseInputs,
         start: Instant,
     ) -> (UploadTerms, Instant, UploadSchedule) {
+        let spare_time = self.deadline.checked_duration_since(start + get_reserved_time(operation));
+        let commit_time = (COMMIT_TIME_FACTOR * commit_duration).min(MAX_COMMIT_TIME);
+        let extra_commit_time =
+            commit_time.saturating_sub(MIN_COMMIT_TIME).min(spare_time.unwrap_or_default());
+        let spare_time = spare_time.map(|it| it - extra_commit_time);
+        let commit_time = MIN_COMMIT_TIME + extra_commit_time;
         let create_schedule = |upload_time: Instant| {
             // A work window, or a slow link's downloads, would use up the step's whole timeout.
             let has_long_pause =
-                upload_time > start + MIN_WORK_WINDOW + COMMIT_TIME || has_slow_link(operation);
+                upload_time > start + MIN_WORK_WINDOW + commit_time || has_slow_link(operation);
             let step_end =
                 if has_long_pause { upload_time } else { terms_time } + operation.get_timeout();
             // The other half of the budget is for manifests and work.
@@ -269,17 +306,16 @@ impl UploadCall<'_> {
             operation.schedule_upload(&terms, upload_time, duration, self.deadline)
         };
         let list_slots = |work_end| {
-            operation.list_upload_slots(&terms, &create_schedule(work_end + COMMIT_TIME))
+            operation.list_upload_slots(&terms, &create_schedule(work_end + commit_time))
         };
-        let spare_time = self.deadline.checked_duration_since(start + get_reserved_time(operation));
         let window = list_slots(start).first().map(|it| select_work_window(&it.slot, last_beacon));
-        let work_end = start + window.min(spare_time).unwrap_or_default();
+        let work_end = start + window.filter(|_| !is_resolving).min(spare_time).unwrap_or_default();
         let mut slot_keys = list_slots(work_end);
         slot_keys.retain(|_| spare_time.is_some());
         let delay = spare_time.map_or(QueueDelay::TimeBudget, |_| QueueDelay::NoSlot);
         self.record_delay(slot_keys.is_empty().then_some(delay));
         let schedule =
-            create_schedule(if slot_keys.is_empty() { start } else { work_end + COMMIT_TIME });
+            create_schedule(if slot_keys.is_empty() { start } else { work_end + commit_time });
         (UploadTerms { terms: Arc::new(terms), slot_keys }, work_end, schedule)
     }
 
@@ -411,7 +447,7 @@ impl UploadCall<'_> {
 
 /// Returns the least time from the end of the work window to the end of the upload.
 fn get_reserved_time(operation: &Operation) -> Duration {
-    COMMIT_TIME + operation.get_delay(Operation::MIN_UPLOAD_TIME)
+    MIN_COMMIT_TIME + operation.get_delay(Operation::MIN_UPLOAD_TIME)
 }
 
 /// Returns how long a sync waits for work before its upload, with a queued note or without. A device that

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     simulated_mixing::MixingBehavior,
     simulation::{Behavior, Call, ROUND_TRIP, Simulation},
+    sync_uploads::find_upload,
     user::{DAY_MS, User, create_draft, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{
@@ -246,7 +247,7 @@ async fn lost_upload_is_resolved_alike_for_a_note_and_for_padding() {
 #[tokio::test(start_paused = true)]
 async fn upload_that_a_relay_delays_beyond_its_slot_ends_alike_for_a_note_and_for_padding() {
     const DELAY_MS: u64 = 120_000;
-    for is_accepted in [false, true] {
+    for is_slot_open in [false, true] {
         let simulation = create_simulation();
         let ada = User::register(&simulation, &get_ada());
         let (reader, source) = (User::new(&simulation), User::new(&simulation));
@@ -269,7 +270,7 @@ async fn upload_that_a_relay_delays_beyond_its_slot_ends_alike_for_a_note_and_fo
             let delay_upload = async {
                 sleep(Duration::from_secs(1)).await;
                 simulation.lock().link_delay = Duration::from_millis(DELAY_MS);
-                simulation.advance_time(if is_accepted { 0 } else { DELAY_MS });
+                simulation.advance_time(if is_slot_open { 0 } else { DELAY_MS });
                 sleep(Duration::from_millis(DELAY_MS / 2)).await;
                 simulation.lock().link_delay = Duration::ZERO;
             };
@@ -281,8 +282,8 @@ async fn upload_that_a_relay_delays_beyond_its_slot_ends_alike_for_a_note_and_fo
             let has_manifest_request = simulation.take_calls().iter().any(Call::is_collection);
             observations.push(((calls, has_manifest_request), upload.accepted_ids.len()));
         }
-        assert_eq!(observations[1].0, observations[0].0, "is_accepted: {is_accepted}");
-        assert_eq!(observations[1].1, usize::from(is_accepted));
+        assert_eq!(observations[1].0, observations[0].0, "is_slot_open: {is_slot_open}");
+        assert_eq!(observations[1].1, 0, "the upload has not expired");
 
         empty_queue(&simulation, &source).await;
         assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
@@ -314,10 +315,10 @@ async fn lost_upload_is_repeated_while_its_slot_is_open() {
     queue(&source, &create_draft("repeated"));
     simulation.set_mixing_behavior(MixingBehavior::StallUpload);
     assert_eq!(run_sync(&source).await.upload.unwrap().delay, Some(QueueDelay::Network));
-    let first_request = simulation.take_calls().pop().unwrap().request;
+    let submission = find_upload(&simulation.take_calls()).submission.clone().unwrap();
     simulation.set_mixing_behavior(MixingBehavior::Honest);
     assert_eq!(run_sync(&source).await.upload.unwrap().accepted_ids.len(), 1);
-    assert_eq!(simulation.take_calls().pop().unwrap().request, first_request);
+    assert_eq!(find_upload(&simulation.take_calls()).submission, Some(submission));
 }
 
 #[tokio::test(start_paused = true)]

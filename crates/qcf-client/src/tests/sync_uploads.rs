@@ -1,26 +1,29 @@
 //! The upload of a sync beside servers that refuse it and watchers that delay it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use qcf_protocol::{
     Rejection,
-    mixing::{MixingRequest, PaddedUpload},
+    mixing::{MixingRequest, PaddedUpload, WORK_LIFETIME_MS},
 };
 use tokio::time::{Instant, sleep};
 
 use super::{
+    commit_timing::{Committer, start_commit, wait_until},
     queue::{
         SLOT_MS, SYNC_INTERVAL_MS, create_simulation, empty_queue, queue, record_sync, run_sync,
         sync_later,
     },
     simulated_mixing::MixingBehavior,
     simulation::{Behavior, Call, Simulation},
-    user::{User, create_draft, get_ada, list_notes},
+    user::{DAY_MS, User, create_draft, get_ada, list_notes},
 };
-use crate::{QueueDelay, core::simulate_device_sleep};
+use crate::{
+    FetchOptions, QueueDelay, SyncUpload, core::simulate_device_sleep, send::CommitDuration,
+};
 
 /// Returns a profile without a note and one with a queued note. Both have synced before.
-async fn create_reader_and_source(simulation: &std::sync::Arc<Simulation>) -> [User; 2] {
+async fn create_reader_and_source(simulation: &Arc<Simulation>) -> [User; 2] {
     let users = [User::new(simulation), User::new(simulation)];
     for user in &users {
         run_sync(user).await;
@@ -29,7 +32,7 @@ async fn create_reader_and_source(simulation: &std::sync::Arc<Simulation>) -> [U
     users
 }
 
-fn find_upload(calls: &[Call]) -> &PaddedUpload {
+pub(super) fn find_upload(calls: &[Call]) -> &PaddedUpload {
     let upload = calls.iter().find_map(|call| match call.get_mixing_request()? {
         MixingRequest::Upload(upload) => Some(upload),
         _ => None,
@@ -149,4 +152,96 @@ async fn sync_that_sleeps_beyond_its_slot_does_not_blame_the_storage() {
     let (report, ()) = tokio::join!(run_sync(&source), suspend);
     assert_eq!(report.upload.unwrap().delay, Some(QueueDelay::Network));
     assert_eq!(source.get_profile().list_queued_drafts().unwrap().len(), 1);
+}
+
+async fn lose_upload(simulation: &Simulation, user: &User) {
+    simulation.set_all(Behavior::WithholdUpload);
+    run_sync(user).await;
+    simulation.set_all(Behavior::Honest);
+}
+
+/// journal/bugs/fixed/client/clients-11.md
+#[tokio::test(start_paused = true)]
+async fn rare_sync_with_a_budget_of_10_s_resolves_a_lost_upload_on_a_long_route() {
+    let simulation = create_simulation();
+    // The default, whose work window would take the whole budget.
+    simulation.change_parameters(|parameters| parameters.record_difficulty = 32_768);
+    simulation.advance_time(DAY_MS);
+    let user = User::new(&simulation);
+    lose_upload(&simulation, &user).await;
+    simulation.lock().link_delay = Duration::from_millis(400);
+    for is_resolving in [true, false] {
+        simulation.advance_time(2 * WORK_LIFETIME_MS);
+        simulation.take_calls();
+        user.sync(&FetchOptions::default().with_time_budget(Duration::from_secs(10)))
+            .await
+            .unwrap();
+        assert_eq!(simulation.take_calls().iter().any(Call::is_collection), is_resolving);
+    }
+}
+
+/// journal/bugs/fixed/client/sync-8.md
+#[tokio::test(start_paused = true)]
+async fn sync_that_resolves_an_upload_ends_one_timeout_after_losing_every_server() {
+    let simulation = create_simulation();
+    let user = User::new(&simulation);
+    lose_upload(&simulation, &user).await;
+    simulation.take_calls();
+    let stop_servers = async {
+        sleep(Duration::from_millis(700)).await;
+        simulation.set_all(Behavior::Silent);
+        Instant::now()
+    };
+    let (_, stop_time) = tokio::join!(sync_later(&simulation, &user), stop_servers);
+    assert!(simulation.take_calls().iter().any(Call::is_collection));
+    // The download starts at the next step.
+    let limit = user.get_core().get_timing().timeout + Duration::from_millis(250);
+    assert!(stop_time.elapsed() <= limit, "{:?}", stop_time.elapsed());
+}
+
+/// Syncs while another commit delays the one before the upload by `delay`.
+async fn sync_with_late_commit(
+    simulation: &Simulation,
+    user: &User,
+    delay: Duration,
+) -> SyncUpload {
+    let delay_commit = async {
+        // The read has committed, and the work window is about to end.
+        sleep(Duration::from_millis(1240)).await;
+        let (_commit, end) = (
+            start_commit(user.get_profile(), Committer::ThisProcess).await,
+            Instant::now() + delay,
+        );
+        assert!(wait_until(Duration::from_secs(60), || Instant::now() >= end).await);
+    };
+    tokio::join!(sync_later(simulation, user), delay_commit).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn padding_in_place_of_a_late_commit_is_resolved_like_any_lost_upload() {
+    let simulation = create_simulation();
+    let ada = User::register(&simulation, &get_ada());
+    let [_, source] = create_reader_and_source(&simulation).await;
+    simulation.set_all(Behavior::WithholdUpload);
+    simulation.take_calls();
+    sync_with_late_commit(&simulation, &source, Duration::from_secs(3)).await;
+    assert_eq!(find_upload(&simulation.take_calls()).submission, None);
+    simulation.set_all(Behavior::Honest);
+    sync_later(&simulation, &source).await;
+    assert!(simulation.take_calls().iter().any(Call::is_collection));
+    empty_queue(&simulation, &source).await;
+    assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
+}
+
+/// journal/bugs/fixed/client/slowcommit-1.md
+#[tokio::test(start_paused = true)]
+async fn device_whose_commits_take_3_s_sends_once_a_sync_has_measured_that() {
+    const COMMIT_MS: u64 = 3000;
+    let simulation = create_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    for (duration_ms, expected_delay) in [(0, Some(QueueDelay::Storage)), (COMMIT_MS, None)] {
+        source.get_profile().write(|it| it.put(&CommitDuration(duration_ms))).unwrap();
+        let upload = sync_with_late_commit(&simulation, &source, Duration::from_millis(COMMIT_MS));
+        assert_eq!(upload.await.delay, expected_delay);
+    }
 }

@@ -21,12 +21,12 @@ use super::{
 use crate::blocking::run_blocking;
 
 /// What the way to the server may take beyond the call for the terms: a lost packet and a late timer.
-const RELEASE_MARGIN: Duration = Duration::from_secs(1);
+const RELEASE_MARGIN: Duration = Duration::from_millis(750);
 /// Two blocks, and some leaders that fail or omit envelopes.
-const MIN_HOLD: Duration = Duration::from_secs(3);
+const MIN_HOLD: Duration = Duration::from_secs(2);
 /// If blocks are slow, the hold is this many times the call for the terms, which waits for one.
 const HOLD_FACTOR: u32 = 4;
-/// What the answer's way may take beyond the call for the terms.
+/// What the answer's way may take beyond half of the call for the terms.
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 /// The times of an upload. They follow from the terms and the time budget, and never from a note.
@@ -93,11 +93,11 @@ impl Operation {
         deadline: Instant,
     ) -> UploadSchedule {
         let from_ms = |duration_ms: u16| Duration::from_millis(duration_ms.into());
-        let link_time = terms.call_duration + self.get_link_margin();
+        let (call_duration, link_margin) = (terms.call_duration, self.get_link_margin());
         let durations = [
-            (RELEASE_MARGIN + link_time).min(from_ms(MAX_RELEASE_DELAY_MS)),
-            (HOLD_FACTOR * terms.call_duration).clamp(MIN_HOLD, from_ms(MAX_UPLOAD_HOLD_MS)),
-            ANSWER_MARGIN + link_time,
+            (RELEASE_MARGIN + call_duration + link_margin).min(from_ms(MAX_RELEASE_DELAY_MS)),
+            (HOLD_FACTOR * call_duration).clamp(MIN_HOLD, from_ms(MAX_UPLOAD_HOLD_MS)),
+            ANSWER_MARGIN + call_duration / 2 + link_margin,
         ];
         let max_duration = max_duration.min(deadline - start);
         let scale = max_duration.div_duration_f64(durations.iter().sum()).min(1.0);

@@ -148,12 +148,15 @@ async fn sync_reports_a_receipt_although_another_send_outlasts_its_time_budget()
 async fn sync_leaves_the_receipt_of_silent_servers_to_the_next_call() {
     let simulation = Simulation::with_slots(4, SLOT_S);
     let user = User::new(&simulation);
+    let start = Instant::now();
+    User::new(&simulation).sync(&FetchOptions::default()).await.unwrap();
+    let duration_without_receipt = start.elapsed();
     let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
     simulation.lock().ledger.time_ms = due_ms;
     simulation.set_mixing_behavior(MixingBehavior::StallCollection);
     let start = Instant::now();
     assert!(user.sync(&FetchOptions::default()).await.unwrap().finished_sends.is_empty());
-    assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    assert!(start.elapsed() <= duration_without_receipt, "{:?}", start.elapsed());
     simulation.set_mixing_behavior(MixingBehavior::Honest);
     assert_eq!(user.sync(&FetchOptions::default()).await.unwrap().finished_sends.len(), 1);
 }

@@ -73,7 +73,7 @@ fn the_largest_queued_note_has_the_sizes_of_padding_and_arrives_while_f_servers_
     });
 }
 
-/// With this round trip, the hold is 120 round trips. See journal/bugs/fixed/server/sync-7.md.
+/// With this round trip, the hold is 80 round trips. See journal/bugs/fixed/server/sync-7.md.
 #[test]
 fn a_large_roster_with_a_short_round_trip_answers_an_upload() {
     Setup { slot_s: 3600, ..Setup::for_mixing(28) }.run(async |cluster| {
@@ -96,7 +96,7 @@ async fn schedule_upload(replica: &ReplicaHandle, submission: EnvelopeSubmission
     let slot = submission.envelopes[0].slot;
     PaddedUpload {
         release_ms: terms.offer.clock_ms + RELEASE_DELAY.as_millis() as u64,
-        hold_ms: 3000,
+        hold_ms: 2000,
         epoch: terms.checkpoint.header.epoch,
         slots: slot..slot + 1,
         submission: Some(submission),
