@@ -61,14 +61,17 @@ Only padding that enters blocks would remove this.
 
 | | Before | After |
 |---|---|---|
-| From the upload to the close, 40 servers 100 ms apart (computed) | 2.7 s | 5.5 s, or 3.4 s with a budget of 10 s |
-| A note's syncs beside 13 of 40 servers that are silent | About 1.1 (computed) | SILENT_MEAN |
-| The same if they give terms and withhold the answer | About 1.1 (computed) | WITHHOLD_MEAN |
-| The same if they drop only notes | About 1.1 (computed) | DROP_MEAN |
+| From the upload to the close, 40 servers 100 ms apart (computed) | 2.7 s | 4 s, or 3.4 s with a budget of 10 s |
+| A note's syncs beside 13 of 40 servers that are silent | About 1.1 (computed) | 1.0 |
+| The same if they give terms and withhold the answer | About 1.1 (computed) | 2.0, and 7 at most |
+| The same if they drop only notes | About 1.1 (computed) | The same |
 | Syncs that download manifests beside 13 that withhold (computed) | 3% to 10% | 33% |
 
-The counts are of 30 notes each, in `queued_note_leaves_within_a_few_syncs_beside_13_faulty_servers_of_40`. A relay holds a sync's second connection for as much longer. A stall of over 1 s on the upload's way now loses it, as does
+The counts are of 30 notes each, in `queued_note_leaves_within_a_few_syncs_beside_13_faulty_servers_of_40`. A relay holds a sync's second connection for as much longer. A stall of about 1 s on the upload's way now loses it, as does
 an epoch that starts during it. Uploads are no longer shed under load, since their terms are.
+
+A sync of 0dcaf61f took about 4 s, because it closed at the first block's answer, which is what showed the note. The upload leaves after 3 s. A fixed close must then allow for the slowest way to the server, the slowest two blocks and
+the way back, so a sync takes 7 s. The first margins were 1 s, 3 s and 0.5 s + `d`, which made it 8.6 s. A budget of 10 s still sends.
 
 ## The audit
 

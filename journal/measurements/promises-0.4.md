@@ -223,7 +223,7 @@ The 22 scenarios with 4 to 10 servers ran on b3127c9a with `--load-per-s 25 --se
 | Scenario | Rule | Miss |
 |---|---|---|
 | `crashes` | `stalls`, `slot_stalls` | No receipt for 5.1 s, against 3, while two servers restarted and two others were paused. Acceptances were at most 0.4 s apart. |
-| `outages` | `timeouts` | [sync-8](../bugs/open/client/sync-8.md) |
+| `outages` | `timeouts` | [sync-8](../bugs/fixed/client/sync-8.md) |
 | `mixing_lies` | `stalls` | 3.8 s, on a starved host |
 | `flood_records` | `slot_stalls` | 12 s, on a starved host |
 | `recovery` | Those on receipts | Up to 47 s, while other work raised the load to 134 |

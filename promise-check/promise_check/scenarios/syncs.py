@@ -14,8 +14,8 @@ SYNC_COUNT = 16
 # The rule `sync_shape` compares only the syncs before a profile's first kill.
 FIRST_KILLED_SYNC = 12
 KILL_PROBABILITY = 0.4
-# A sync uploads about 2 s after its start, and ends about 1 s later.
-MAX_KILL_DELAY_S = 3.5
+# A sync uploads about 3 s after its start, and ends about 3.5 s later.
+MAX_KILL_DELAY_S = 7
 # An interrupted upload is resolved by the next sync, and its note leaves with a later one.
 MAX_EXTRA_SYNC_COUNT = 16
 

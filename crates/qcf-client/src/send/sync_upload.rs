@@ -23,7 +23,7 @@ use super::sync_store::{
 };
 use crate::{
     Client, InputError, ProfileError, SyncDifference,
-    core::{FreshTerms, Operation, Outcome, Traffic, UploadSchedule, WorkPool},
+    core::{FreshTerms, Operation, Outcome, RoundTrips, Traffic, UploadSchedule, WorkPool},
     read::has_slow_link,
 };
 
@@ -34,6 +34,10 @@ const MIN_COMMIT_TIME: Duration = Duration::from_secs(2);
 /// On a slow disk it is this many times a [`CommitDuration`]: for the read's commit and the note's, which is larger.
 const COMMIT_TIME_FACTOR: u32 = 4;
 const MAX_COMMIT_TIME: Duration = Duration::from_secs(20);
+/// The pauses before an upload leave it this long.
+const RESERVED_UPLOAD_TIME: RoundTrips = RoundTrips(32);
+/// An upload that the time budget leaves less than this is padding.
+const MIN_NOTE_TIME: RoundTrips = RoundTrips(20);
 /// A sync waits this long at most for its downloads, whose pace the sealing of a note could change.
 const MAX_DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
 /// The same on a slow link, where the upload and a download would both miss their timeouts.
@@ -288,11 +292,12 @@ impl UploadCall<'_> {
         PauseInputs { last_beacon, commit_duration, is_resolving }: PauseInputs,
         start: Instant,
     ) -> (UploadTerms, Instant, UploadSchedule) {
-        let spare_time = self.deadline.checked_duration_since(start + get_reserved_time(operation));
+        let has_time =
+            start + MIN_COMMIT_TIME + operation.get_delay(MIN_NOTE_TIME) <= self.deadline;
+        let spare_time = self.deadline - (start + get_reserved_time(operation));
         let commit_time = (COMMIT_TIME_FACTOR * commit_duration).min(MAX_COMMIT_TIME);
-        let extra_commit_time =
-            commit_time.saturating_sub(MIN_COMMIT_TIME).min(spare_time.unwrap_or_default());
-        let spare_time = spare_time.map(|it| it - extra_commit_time);
+        let extra_commit_time = commit_time.saturating_sub(MIN_COMMIT_TIME).min(spare_time);
+        let spare_time = spare_time - extra_commit_time;
         let commit_time = MIN_COMMIT_TIME + extra_commit_time;
         let create_schedule = |upload_time: Instant| {
             // A work window, or a slow link's downloads, would use up the step's whole timeout.
@@ -302,17 +307,17 @@ impl UploadCall<'_> {
                 if has_long_pause { upload_time } else { terms_time } + operation.get_timeout();
             // The other half of the budget is for manifests and work.
             let duration = ((self.deadline - upload_time) / 2).min(step_end - upload_time);
-            let duration = duration.max(operation.get_delay(Operation::MIN_UPLOAD_TIME));
+            let duration = duration.max(operation.get_delay(RESERVED_UPLOAD_TIME));
             operation.schedule_upload(&terms, upload_time, duration, self.deadline)
         };
         let list_slots = |work_end| {
             operation.list_upload_slots(&terms, &create_schedule(work_end + commit_time))
         };
         let window = list_slots(start).first().map(|it| select_work_window(&it.slot, last_beacon));
-        let work_end = start + window.filter(|_| !is_resolving).min(spare_time).unwrap_or_default();
+        let work_end = start + window.filter(|_| !is_resolving).unwrap_or_default().min(spare_time);
         let mut slot_keys = list_slots(work_end);
-        slot_keys.retain(|_| spare_time.is_some());
-        let delay = spare_time.map_or(QueueDelay::TimeBudget, |_| QueueDelay::NoSlot);
+        slot_keys.retain(|_| has_time);
+        let delay = if has_time { QueueDelay::NoSlot } else { QueueDelay::TimeBudget };
         self.record_delay(slot_keys.is_empty().then_some(delay));
         let schedule =
             create_schedule(if slot_keys.is_empty() { start } else { work_end + commit_time });
@@ -445,9 +450,9 @@ impl UploadCall<'_> {
     }
 }
 
-/// Returns the least time from the end of the work window to the end of the upload.
+/// Returns the time that is reserved from the end of the work window to the end of the upload.
 fn get_reserved_time(operation: &Operation) -> Duration {
-    MIN_COMMIT_TIME + operation.get_delay(Operation::MIN_UPLOAD_TIME)
+    MIN_COMMIT_TIME + operation.get_delay(RESERVED_UPLOAD_TIME)
 }
 
 /// Returns how long a sync waits for work before its upload, with a queued note or without. A device that

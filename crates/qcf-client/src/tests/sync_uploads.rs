@@ -32,8 +32,9 @@ async fn create_reader_and_source(simulation: &Arc<Simulation>) -> [User; 2] {
     users
 }
 
+/// Returns the last one.
 pub(super) fn find_upload(calls: &[Call]) -> &PaddedUpload {
-    let upload = calls.iter().find_map(|call| match call.get_mixing_request()? {
+    let upload = calls.iter().rev().find_map(|call| match call.get_mixing_request()? {
         MixingRequest::Upload(upload) => Some(upload),
         _ => None,
     });

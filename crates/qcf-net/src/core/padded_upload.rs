@@ -15,7 +15,7 @@ use qcf_protocol::{
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
-    Core, Fault, FreshTerms, Operation, RoundTrips, TimeoutError,
+    Core, Fault, FreshTerms, Operation, TimeoutError,
     envelope_upload::{MAX_LEAD_TIMEOUT_COUNT, MIN_SLOT_LEAD, to_mixing_response},
 };
 use crate::blocking::run_blocking;
@@ -69,9 +69,6 @@ impl UploadSchedule {
 }
 
 impl Operation {
-    /// The least time from the start of an upload to its end in which it can send a note.
-    pub const MIN_UPLOAD_TIME: RoundTrips = RoundTrips(32);
-
     /// Makes the first check of the dial policy now. That reads the profile, which would delay the dial by a
     /// time that depends on the profile's contents if a commit were running.
     pub async fn prepare_dial(&self) {
