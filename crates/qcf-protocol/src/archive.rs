@@ -74,17 +74,17 @@ impl Network {
     /// Returns the layout of the period or archive `period` under a checkpoint of `epoch`. That of a
     /// period has its [initial desks](crate::listing).
     pub fn get_table_layout(&self, epoch: u64, period: u32) -> Result<Layout, VerifyError> {
-        let layouts = self.get_layouts(epoch)?;
+        self.get_config_digest(epoch)?;
         Ok(match is_archive(period) {
             true => self.get_archive_layout(period),
             false => Layout {
                 desks: self.get_initial_desks(epoch, period).clone(),
-                ..*find_layout(layouts, period)
+                ..*self.get_period_layout(epoch, period)
             },
         })
     }
 
-    /// Like [`Self::get_table_layout`] for the latest known epoch.
+    /// Like [`Self::get_table_layout`] for the latest known epoch. A deleted period keeps its layout.
     pub fn get_latest_layout(&self, period: u32) -> Layout {
         self.get_table_layout(self.get_config().epoch, period).expect("the latest epoch is known")
     }

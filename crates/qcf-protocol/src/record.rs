@@ -236,8 +236,9 @@ impl Record {
     }
 
     /// Returns the start of the record's slot in `period`, in Unix milliseconds. The slots of a
-    /// period's last hour share one expiry, and so get the start of the first of them.
-    pub fn estimate_time_ms(&self, network: &Network, period: u32) -> u64 {
+    /// period's last hour share one expiry, and so get the start of the first of them. Returns `None` if no
+    /// epoch of `network` gives a record of `period` this expiry.
+    pub fn estimate_time_ms(&self, network: &Network, period: u32) -> Option<u64> {
         let expiry_s = self.get_expiry_s();
         // A slot that ends with a period or after it gives its records to the next one.
         let end_ms = (u64::from(expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
@@ -248,13 +249,14 @@ impl Record {
         if let Ok((start_ms, terms)) = slot
             && terms == (period, expiry_s)
         {
-            return start_ms;
+            return Some(start_ms);
         }
-        match network.find_work_terms(period, expiry_s) {
-            Some(terms) => terms.start_ms,
-            None => (u64::from(expiry_s) * 1000)
-                .saturating_sub(network.get_schedule().get_max_lifetime_ms()),
-        }
+        // Parameters of version 1 have no slots.
+        let legacy_time_ms = network.get_genesis().config.parameters.is_legacy().then(|| {
+            (u64::from(expiry_s) * 1000)
+                .saturating_sub(network.get_schedule().get_max_lifetime_ms())
+        });
+        network.find_work_terms(period, expiry_s).map(|terms| terms.start_ms).or(legacy_time_ms)
     }
 
     /// Returns U.

@@ -129,6 +129,10 @@ impl ReplyCapability {
         self.mailbox
     }
 
+    pub fn get_request_expiry_s(&self) -> u32 {
+        self.request_expiry_s
+    }
+
     /// Returns the mailbox of the replies to an anonymous request.
     pub fn select_mailbox(&self) -> MailboxSelector {
         if let Some(prefix) = self.mailbox {

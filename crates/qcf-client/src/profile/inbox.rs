@@ -302,7 +302,7 @@ impl Transaction<'_> {
                 }
                 device_generation = claim.get_key_generation();
                 has_revoked_keys = self.find_revocation(device_generation, claim.time_s)?.is_some();
-                (time_ms, device) = (u64::from(claim.time_s) * 1000, Some(label));
+                (time_ms, device) = (Some(u64::from(claim.time_s) * 1000), Some(label));
                 (
                     String::new(),
                     MessageKind::Notice {
@@ -315,7 +315,6 @@ impl Transaction<'_> {
                 )
             }
         };
-        let time_ms = Some(time_ms);
         let mut message = Message {
             id,
             log,

@@ -26,14 +26,15 @@ pub use self::{
     transition::{CompactTransition, EpochTransition, Transition},
 };
 use crate::{
-    Address, Layout, MailboxSelector, Parameters, Roster, Schedule, Signers, SlotHistory,
-    VerifyError,
+    Address, Checkpoint, Layout, MailboxSelector, Parameters, Roster, Schedule, Signers,
+    SlotHistory, VerifyError,
     codec::read_value,
     constants::{
         MAX_MAILBOX_BITS, MAX_SERVER_COUNT, MIN_PERIOD_MS, MIN_SERVER_COUNT, SLOT_LIFETIME_MS,
     },
     endpoint::{extract_https_endpoint, require_relay_address},
     error::{Field, require, require_equal, require_range},
+    parameters::find_layout,
     slot::SlotTable,
 };
 
@@ -232,14 +233,20 @@ impl Network {
         }
     }
 
-    pub(crate) fn get_layouts(&self, epoch: u64) -> Result<&[Layout], VerifyError> {
-        Ok(&self.get_epoch(epoch)?.layouts)
+    /// Returns the layout of `period` in the last epoch up to `last_epoch` that began before its deletion.
+    /// No change alters the mailboxes of a retained period, but a later one may drop or replace them.
+    pub(crate) fn get_period_layout(&self, last_epoch: u64, period: u32) -> &Layout {
+        let retains_period = |checkpoint: &Checkpoint| {
+            checkpoint.header.get_first_period(self.get_schedule()) <= period
+        };
+        let epoch = (self.epochs.iter())
+            .rfind(|it| it.number <= last_epoch && it.get_checkpoint().is_none_or(retains_period));
+        find_layout(&epoch.expect("epoch 0 precedes every deletion").layouts, period)
     }
 
-    pub(crate) fn list_slot_tables(
-        &self,
-    ) -> impl DoubleEndedIterator<Item = (&[Layout], &SlotTable)> {
-        self.epochs.iter().map(|epoch| (&*epoch.layouts, &*epoch.slot_table))
+    /// Oldest first. A table has no terms for slots that had expired when its epoch began.
+    pub(crate) fn list_slot_tables(&self) -> impl DoubleEndedIterator<Item = &SlotTable> {
+        self.epochs.iter().map(|epoch| &*epoch.slot_table)
     }
 
     /// Returns the layouts of each epoch with the time of the block before it, or 0.
@@ -249,10 +256,6 @@ impl Network {
 
     pub(crate) fn get_epochs(&self) -> &[Arc<Epoch>] {
         &self.epochs
-    }
-
-    pub(crate) fn get_slot_table(&self) -> &SlotTable {
-        &self.get_latest_epoch().slot_table
     }
 
     /// Returns the IBE identity of `address` in `period`.

@@ -174,7 +174,8 @@ impl Parameters {
     }
 
     /// Returns the layout of `period`, with the desks that are listed now. The parameters must have passed
-    /// [`Self::validate`]. The mailbox of an address follows from [`crate::Network::get_latest_layout`].
+    /// [`Self::validate`]. The mailbox of an address, and the layout of a period that was deleted before
+    /// these parameters applied, follow from [`crate::Network::get_latest_layout`].
     pub fn get_layout(&self, period: u32) -> &Layout {
         find_layout(&self.layouts, period)
     }

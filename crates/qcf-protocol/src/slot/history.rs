@@ -57,7 +57,7 @@ impl SlotHistory {
         let mut history = config.slot_history.clone();
         let horizon_ms = network.get_offer_horizon_ms(time_ms);
         // Parameters of version 1 have no slots, and so no offers.
-        let Some(first_free) = network.get_slot_table().find_span_at(horizon_ms) else {
+        let Some(first_free) = network.find_span_at(horizon_ms) else {
             return history;
         };
         let (old, new) = (history.build_terms(&config.parameters), history.build_terms(next));

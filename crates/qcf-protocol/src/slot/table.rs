@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use super::{Slot, SlotError, WorkTerms, history::SlotTerms};
 use crate::{
-    Config, Layout, Network, Schedule,
+    Config, Network, Schedule,
     constants::{MIN_OFFER_LEAD_MS, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
     mixing::{MAX_COVER_COUNT, MixingSlot, compute_cover_count},
-    parameters::find_layout,
 };
 
 /// The slots of one configuration.
@@ -30,7 +29,7 @@ pub(super) struct SlotSpan<'a> {
 impl Network {
     /// Also finds a slot that expired in an earlier epoch.
     pub fn get_slot(&self, number: u64) -> Result<Slot, SlotError> {
-        let (layouts, SlotSpan { start_ms, end_ms, terms, .. }) = self.find_slot_span(number)?;
+        let SlotSpan { start_ms, end_ms, terms, .. } = self.find_slot_span(number)?;
         let (entry, exit) =
             select_route(number, terms.mix_keys.len() as u64).ok_or(SlotError::NoMix)?;
         let (period, settings) = (self.get_schedule().get_period(end_ms), terms.settings);
@@ -45,7 +44,7 @@ impl Network {
             record_difficulty: settings.record_difficulty,
             pass_limit: u64::from(settings.pass_limit_per_s) * u64::from(settings.slot_s),
             cover_per_mailbox_per_hour: settings.cover_per_mailbox_per_hour,
-            mailbox_count: find_layout(layouts, period).get_mailbox_count(),
+            mailbox_count: self.count_mailboxes(period),
         })
     }
 
@@ -54,12 +53,12 @@ impl Network {
         if !self.get_config().parameters.has_server_mixing {
             return Err(SlotError::NoMix);
         }
-        let (layouts, SlotSpan { start_ms, end_ms, terms, .. }) = self.find_slot_span(number)?;
+        let SlotSpan { start_ms, end_ms, terms, .. } = self.find_slot_span(number)?;
         let period = self.get_schedule().get_period(end_ms);
-        let mailbox_count = find_layout(layouts, period).get_mailbox_count();
+        let mailbox_count = self.count_mailboxes(period);
         // Terms from before the servers mixed state the cover of one of two mixes, and have no limit.
-        let first_table = self.list_slot_tables().find(|(_, table)| table.has_server_mixing);
-        let first_terms = first_table.and_then(|(_, table)| table.terms.last());
+        let first_table = self.list_slot_tables().find(|table| table.has_server_mixing);
+        let first_terms = first_table.and_then(|table| table.terms.last());
         let factor = 1 + u64::from(first_terms.is_some_and(|terms| number < terms.first_slot));
         let cover_count = (factor * compute_cover_count(&terms.settings, mailbox_count))
             .min(MAX_COVER_COUNT.into());
@@ -78,22 +77,21 @@ impl Network {
     /// Returns the slots that take envelopes in a block at `time_ms`: the current one, and those that
     /// end by the [horizon](Self::get_offer_horizon_ms).
     pub fn get_open_slots(&self, time_ms: u64) -> Range<u64> {
-        let find_number =
-            |time_ms| self.get_slot_table().find_span_at(time_ms).map_or(0, |span| span.number);
+        let find_number = |time_ms| self.find_span_at(time_ms).map_or(0, |span| span.number);
         find_number(time_ms)..find_number(self.get_offer_horizon_ms(time_ms))
     }
 
-    /// Returns the slot that contains `time_ms`, or the first known slot if that is later.
+    /// Returns the slot that contains `time_ms`, also if it expired in an earlier epoch.
     pub fn get_slot_at(&self, time_ms: u64) -> Result<Slot, SlotError> {
-        self.get_slot(self.get_slot_table().find_span_at(time_ms).ok_or(SlotError::NoMix)?.number)
+        self.get_slot(self.find_span_at(time_ms).ok_or(SlotError::NoMix)?.number)
     }
 
     /// Returns the latest `end_ms` of a slot that is open under a checkpoint at `time_ms`.
     /// No change in a block at `time_ms` or later alters such a slot, or the layout of its period.
     pub fn get_offer_horizon_ms(&self, time_ms: u64) -> u64 {
-        let table = self.get_slot_table();
-        let current = table.find_span_at(time_ms);
-        let last = current.and_then(|span| table.find_span(span.number + OFFER_LEAD_SLOT_COUNT));
+        let current = self.find_span_at(time_ms);
+        let last =
+            current.and_then(|span| self.find_slot_span(span.number + OFFER_LEAD_SLOT_COUNT).ok());
         let max_lead_ms = self.get_schedule().period_ms.saturating_mul(2);
         last.map_or(time_ms, |span| {
             (span.end_ms.max(time_ms.saturating_add(MIN_OFFER_LEAD_MS)))
@@ -104,7 +102,7 @@ impl Network {
     /// Returns the terms of a record with work that is created at agreed time `time_ms`, or `None`
     /// under parameters of version 1. Its period is that of `time_ms`, whose logs exist already.
     pub fn get_work_terms_at(&self, time_ms: u64) -> Option<WorkTerms> {
-        let (span, schedule) = (self.get_slot_table().find_span_at(time_ms)?, self.get_schedule());
+        let (span, schedule) = (self.find_span_at(time_ms)?, self.get_schedule());
         let period = schedule.get_period(time_ms);
         self.find_work_terms(period, compute_expiry_s(schedule, period, span.end_ms))
     }
@@ -115,8 +113,7 @@ impl Network {
         let schedule = self.get_schedule();
         let time_ms = (u64::from(expiry_s) * 1000).saturating_sub(SLOT_LIFETIME_MS + 1);
         let time_ms = time_ms.max(schedule.get_period_start_ms(period));
-        let SlotSpan { start_ms, end_ms, terms, .. } =
-            self.get_slot_table().find_span_at(time_ms)?;
+        let SlotSpan { start_ms, end_ms, terms, .. } = self.find_span_at(time_ms)?;
         let start_ms = start_ms.max(schedule.get_period_start_ms(period));
         let difficulty = terms.settings.record_difficulty;
         (compute_expiry_s(schedule, period, end_ms) == expiry_s).then_some(WorkTerms {
@@ -127,12 +124,24 @@ impl Network {
         })
     }
 
-    fn find_slot_span(&self, number: u64) -> Result<(&[Layout], SlotSpan<'_>), SlotError> {
-        let has_slot =
-            |table: &SlotTable| table.terms.first().is_some_and(|terms| terms.first_slot <= number);
-        let (layouts, table) =
-            self.list_slot_tables().rfind(|(_, table)| has_slot(table)).ok_or(SlotError::NoMix)?;
-        Ok((layouts, table.find_span(number).ok_or(SlotError::Unknown { number })?))
+    fn count_mailboxes(&self, period: u32) -> u32 {
+        self.get_period_layout(self.get_config().epoch, period).get_mailbox_count()
+    }
+
+    fn find_slot_span(&self, number: u64) -> Result<SlotSpan<'_>, SlotError> {
+        let table = self.find_slot_table(|terms| terms.first_slot <= number);
+        table.ok_or(SlotError::NoMix)?.find_span(number).ok_or(SlotError::Unknown { number })
+    }
+
+    /// Returns the slot that contains `time_ms`, or slot 0 for a time before the schedule's start.
+    pub(super) fn find_span_at(&self, time_ms: u64) -> Option<SlotSpan<'_>> {
+        let offset_ms = time_ms.saturating_sub(self.get_schedule().start_ms);
+        self.find_slot_table(|terms| terms.offset_ms <= offset_ms)?.find_span_at(offset_ms)
+    }
+
+    /// Returns the latest table whose oldest terms pass `has_started`. Later ones have dropped those terms.
+    fn find_slot_table(&self, has_started: impl Fn(&SlotTerms) -> bool) -> Option<&SlotTable> {
+        self.list_slot_tables().rfind(|table| table.terms.first().is_some_and(&has_started))
     }
 }
 
@@ -147,9 +156,8 @@ impl SlotTable {
         }
     }
 
-    /// Returns the slot that contains `time_ms`, or the first known slot if that is later.
-    pub(super) fn find_span_at(&self, time_ms: u64) -> Option<SlotSpan<'_>> {
-        let offset_ms = time_ms.saturating_sub(self.start_ms).max(self.terms.first()?.offset_ms);
+    /// `offset_ms` counts from the schedule's start.
+    fn find_span_at(&self, offset_ms: u64) -> Option<SlotSpan<'_>> {
         let terms = self.terms.iter().rfind(|terms| terms.offset_ms <= offset_ms)?;
         let index = (offset_ms - terms.offset_ms).checked_div(get_length_ms(terms))?;
         self.find_span(terms.first_slot.checked_add(index)?)

@@ -2,6 +2,7 @@
 
 mod chain;
 mod changes;
+mod epochs;
 mod merkle;
 mod messages;
 mod network;

@@ -275,6 +275,21 @@ fn mailbox_bits_change_at_a_period_boundary() {
     });
 }
 
+/// journal/bugs/fixed/client/operator-104.md
+#[test]
+fn address_prints_the_mailbox_of_the_current_period() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let expected = source.run(&["address", ADDRESS]).expect_json(0);
+    let desks = [qcf_protocol::Address::parse(ADDRESS).unwrap()].into_iter().collect();
+    let layout = Layout { first_period: 1, mailbox_bits: 0, desks };
+    cluster.change_parameters(|parameters| parameters.layouts.push(layout)).unwrap();
+    export_network(&cluster, 1);
+    let arguments = format!("address {ADDRESS} --network current.toml");
+    let printed = run_in_cluster(&cluster, &arguments).expect_json(0);
+    assert_eq!((&printed["mailbox"], &printed["period"]), (&expected["mailbox"], &json!(0)));
+}
+
 #[test]
 fn clients_and_cover_follow_the_replacement_of_the_only_relay() {
     let cluster = &TestCluster::launch(4);

@@ -75,7 +75,7 @@ impl Operation {
 
 /// Returns a selector that maps to `log`, and that says nothing more about the recipient.
 fn select_log(network: &Network, log: LogId) -> MailboxSelector {
-    let layout = network.get_config().parameters.get_layout(log.period);
+    let layout = network.get_latest_layout(log.period);
     let mut hash = Digest([0; 32]);
     hash.0[..4].copy_from_slice(
         &log.mailbox.unbounded_shl(32 - u32::from(layout.mailbox_bits)).to_be_bytes(),

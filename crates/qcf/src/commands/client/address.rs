@@ -1,5 +1,7 @@
 //! `qcf address`.
 
+use std::time::SystemTime;
+
 use clap::Args;
 use serde_json::json;
 
@@ -15,20 +17,18 @@ pub struct Arguments {
     profile: ProfileArguments,
 }
 
-/// Without a network file there is no mailbox. With one, it is that of the file's latest layout.
+/// Without a network file there is no mailbox. With one, it is that of the current period by the device's
+/// clock, since the command asks no server.
 pub fn run(arguments: Arguments) -> CommandResult {
     let address = parse_address(&arguments.address)?;
     let mut text = address.as_str().to_owned();
-    let mut mailbox = None;
+    let (mut mailbox, mut period) = (None, None);
     if arguments.profile.network.is_some() {
         let network = arguments.profile.load_network()?;
-        let index = network
-            .get_config()
-            .parameters
-            .get_layout(u32::MAX)
-            .get_mailbox(&network.select_mailbox(&address));
-        text += &format!(" (mailbox {index})");
-        mailbox = Some(index);
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let log = network.select_request_log(network.get_schedule().get_period(time_ms), &address);
+        text += &format!(" (mailbox {} in period {})", log.mailbox, log.period);
+        (mailbox, period) = (Some(log.mailbox), Some(log.period));
     }
-    Ok(Report::new(json!({ "address": address, "mailbox": mailbox }), text))
+    Ok(Report::new(json!({ "address": address, "mailbox": mailbox, "period": period }), text))
 }
