@@ -119,6 +119,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [fetch-hedging](decisions/fetch-hedging.md) | Hedging in the client | Superseded by [read-stream](decisions/read-stream.md), except for its hedged calls |
 | [fetch-pipeline](decisions/fetch-pipeline.md) | The device's side of a fetch | Current |
 | [completeness](decisions/completeness.md) | What `fresh` means for a profile | Current, but its rounds are superseded by [which-mailboxes](decisions/which-mailboxes.md) |
+| [subscription-starts](decisions/subscription-starts.md) | Where a subscription starts | Current |
 | [which-mailboxes](decisions/which-mailboxes.md) | Which mailboxes a fetch reads | Current, and extended by [one-sync-shape](decisions/one-sync-shape.md) |
 | [one-sync-shape](decisions/one-sync-shape.md) | One shape for a sync | Current, but its answer and hold are superseded by [scheduled-upload](decisions/scheduled-upload.md) |
 | [scheduled-upload](decisions/scheduled-upload.md) | An upload that names its own times | Current |

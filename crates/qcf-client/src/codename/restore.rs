@@ -172,8 +172,7 @@ impl Transaction<'_> {
             request_ids,
             has_other_codename: is_own == Some(false),
             is_codename_adopted: is_own == Some(true),
-            complete_until_ms: (checkpoint.get_header().get_delivery_time_ms())
-                .saturating_sub(get_backup_slot_delay_ms(network) + SLOT_LIFETIME_MS),
+            complete_until_ms: get_complete_until_ms(network, checkpoint.get_header()),
             traffic,
         })
     }
@@ -190,6 +189,8 @@ impl Transaction<'_> {
     ) -> StorageResult<()> {
         let (schedule, expiry_s) =
             (network.get_schedule(), to_seconds(header.time_ms + SLOT_LIFETIME_MS));
+        // A mailbox that starts anew below must first warn of the deleted periods that it has not read.
+        self.apply_checkpoint(schedule, header)?;
         let (mut restored_ids, intact_from_ms) = (Vec::new(), find_end_of_abandoned_slots(network));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for backup in scan.list_backups() {
@@ -277,7 +278,14 @@ impl Transaction<'_> {
         }
         let cursors = periods.map(|period| (period, 0)).collect();
         self.put(&Subscription { cursors, ..Subscription::new(mailbox, first_period) })?;
-        self.add_warning(mailbox, WarningCause::Deleted, request_period..first_period, schedule)
+        // The earlier subscription of an open request has read those periods, or has warned of them.
+        let first_unread_period = previous_mailbox.map_or(request_period, |_| first_period);
+        self.add_warning(
+            mailbox,
+            WarningCause::Deleted,
+            first_unread_period..first_period,
+            schedule,
+        )
     }
 }
 
@@ -287,6 +295,15 @@ pub(crate) fn get_backup_slot_delay_ms(network: &Network) -> u64 {
     let parameters = &network.get_config().parameters;
     let max_record_count = if parameters.has_server_mixing { MAX_PART_COUNT as u64 } else { 1 };
     (max_record_count + 1) * u64::from(parameters.slot_s) * 1000
+}
+
+/// Returns a time before which every accepted backup is in the logs under `header`. Its slots may be longer
+/// than the latest ones.
+fn get_complete_until_ms(network: &Network, header: &Header) -> u64 {
+    let appended_ms = header.get_delivery_time_ms().saturating_sub(SLOT_LIFETIME_MS);
+    let number = network.get_open_slots(appended_ms).start.saturating_sub(MAX_PART_COUNT as u64);
+    let start_ms = network.get_mixing_slot(number).map_or(u64::MAX, |slot| slot.start_ms);
+    appended_ms.saturating_sub(get_backup_slot_delay_ms(network)).min(start_ms)
 }
 
 /// Returns the end of the slots that were open when the operators last abandoned a mixing key, or else 0.

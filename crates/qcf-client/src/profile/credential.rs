@@ -209,6 +209,7 @@ impl Profile {
                     .chain(&credential.archive_keys)
                     .map(|(period, key)| (*period, Secret(*key.as_bytes()))),
             );
+            // `update_starts` adds the periods that an outage has extended.
             let subscription =
                 transaction.get::<Subscription>(&Mailbox::Own)?.unwrap_or_else(|| Subscription {
                     first_promised_period: claim.get_period(network).saturating_sub(1),
@@ -232,6 +233,7 @@ impl Profile {
                 device_key: Secret(*credential.device_key.to_bytes()),
                 keys,
             })?;
+            transaction.update_starts(network.get_schedule())?;
             transaction.update_desk_subscriptions(&transaction.extend_network(network)?)?;
             transaction.summarize_revocations(network, &transaction.get_revocations()?)?;
             Ok(Ok(()))

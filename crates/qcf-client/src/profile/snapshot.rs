@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Core,
-    read::{AgreedTime, QueueCounts, Subscription},
+    read::{AgreedTime, LastExpiry, QueueCounts, Subscription},
 };
 
 /// The committed state from which a read is planned.
@@ -30,6 +30,7 @@ pub(crate) struct SnapshotRows {
     /// With a dormant notice archive, in the order of first insertion.
     pub subscriptions: Vec<Subscription>,
     pub agreed_time: Option<AgreedTime>,
+    pub last_expiry: Option<LastExpiry>,
     pub queue_counts: QueueCounts,
 }
 
@@ -65,6 +66,7 @@ impl Transaction<'_> {
                 requests: self.list::<OpenRequest>()?.into_iter().map(|it| (it.id, it)).collect(),
                 subscriptions: self.list()?,
                 agreed_time: self.get(&())?,
+                last_expiry: self.get(&())?,
                 queue_counts: self.get(&())?.unwrap_or_default(),
             }),
         };

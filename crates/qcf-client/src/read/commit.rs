@@ -122,6 +122,8 @@ impl Commit {
         transaction.release_held_pages(&network)?;
         let (keys, schedule) = (self.keys.reload(transaction, &network)?, network.get_schedule());
 
+        transaction.update_starts(schedule)?;
+
         let changes = &self.changes;
         // Another call may have queued earlier pages. A page whose messages would overtake them waits in
         // the queue, and is tried again. On a full disk it may not fit there.

@@ -186,8 +186,9 @@ impl Profile {
 impl Transaction<'_> {
     pub(crate) fn get_completeness(&self) -> StorageResult<Completeness> {
         let (latest_time, subscriptions) = (self.get_agreed_time()?, self.list_subscriptions()?);
-        let mut mailboxes = Vec::new();
-        for mut subscription in subscriptions {
+        let (start_inputs, mut mailboxes) = (self.load_start_inputs(None)?, Vec::new());
+        for stored in subscriptions {
+            let mut subscription = start_inputs.derive_start(stored);
             // A held record needs a registration before the servers delete its period.
             if let Some(period) = self.find_first_held_period(subscription.mailbox)? {
                 subscription.first_open_period = period.min(subscription.first_open_period);

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Mailbox,
-    core::{FetchEvent, Freshness, Operation, TimeoutError, Traffic},
+    core::{FetchEvent, FetchPlan, Fetched, Freshness, Operation, TimeoutError, Traffic},
     transport::FirstRelay,
 };
 
@@ -79,7 +79,15 @@ impl Downloaded {
 /// Leaves `target` where a repeat would start. `announced_count` is what an earlier download has missed.
 pub(super) async fn download_mailbox(
     operation: Arc<Operation>,
-    Target { scope, fetch_plan, downloaded_time_ms, is_interactive, claim, .. }: &mut Target,
+    Target {
+        scope,
+        fetch_plan,
+        downloaded_time_ms,
+        is_interactive,
+        repeats_last_record,
+        claim,
+        ..
+    }: &mut Target,
     announced_count: u64,
     allowance: QueueAllowance,
     deadline: Instant,
@@ -131,8 +139,9 @@ pub(super) async fn download_mailbox(
     if std::mem::take(is_interactive) {
         operation.set_interactive();
     }
+    let overlap_count = u64::from(std::mem::take(repeats_last_record));
     let fetch = async {
-        let fetched = operation.fetch(fetch_plan, on_event).await;
+        let fetched = fetch_with_overlap(&operation, fetch_plan, overlap_count, on_event).await;
         let checkpoint = fetched.as_ref().ok().map(|it| it.mailbox_heads.checkpoint.clone());
         drop(gate.send(GateInput::End(checkpoint)));
         Ok(fetched)
@@ -164,4 +173,24 @@ pub(super) async fn download_mailbox(
         missing_count,
         is_cut_short,
     }
+}
+
+/// Fetches `plan` from `overlap_count` records before each cursor. The result's ranges start at the cursors.
+async fn fetch_with_overlap(
+    operation: &Operation,
+    plan: &FetchPlan,
+    overlap_count: u64,
+    on_event: impl FnMut(FetchEvent),
+) -> Result<Fetched, TimeoutError> {
+    let mut overlapping_plan = plan.clone();
+    for cursor in overlapping_plan.cursors.values_mut() {
+        *cursor = cursor.saturating_sub(overlap_count);
+    }
+    let mut fetched = operation.fetch(&overlapping_plan, on_event).await?;
+    for range in &mut fetched.logs {
+        if let Some(&cursor) = plan.cursors.get(&range.log.period) {
+            range.positions = cursor..range.positions.end.max(cursor);
+        }
+    }
+    Ok(fetched)
 }

@@ -27,11 +27,13 @@ mod plan;
 mod poll_admission;
 mod preview;
 mod random_mailbox;
+mod random_start;
 mod report;
 mod reporting;
 mod revocation_gate;
 mod schedule;
 mod session;
+mod start;
 mod subscription;
 mod sync;
 mod watch;
@@ -40,6 +42,7 @@ pub(crate) use self::{
     admission::{MAX_SLOW_CONNECTION_COUNT, has_slow_link},
     agreed_time::AgreedTime,
     page_queue::{QueueCounts, QueuedPage},
+    random_start::LastExpiry,
     subscription::Subscription,
 };
 pub use self::{

@@ -183,6 +183,7 @@ impl Transaction<'_> {
         counts.backlog_count += end - start;
         subscription.cursors.insert(period, end);
         self.put(&counts)?;
+        self.store_last_expiry(page)?;
         self.put(&subscription).map(|()| Some(start))
     }
 

@@ -49,6 +49,8 @@ pub(super) struct Target {
     pub downloaded_time_ms: Option<u64>,
     /// Whether a person waits for it, which is worth the relay's padding.
     pub is_interactive: bool,
+    /// Whether each period starts at the chunk of its last downloaded record, as a read without a cursor does.
+    pub repeats_last_record: bool,
     /// That of the registration whose keys open the requests in the mailbox.
     pub claim: Option<Claim>,
 }
@@ -92,8 +94,10 @@ impl Client {
         }
         let (network, mut rng) = (self.core.get_network(), self.core.create_schedule_rng());
         let sync_time = rows.agreed_time.filter(|_| selection == Selection::Due);
-        let mut targets = Vec::new();
-        for subscription in rows.list_subscriptions() {
+        let (start_inputs, mut targets) =
+            (rows.get_start_inputs(network.get_schedule()), Vec::new());
+        for stored in rows.list_subscriptions() {
+            let subscription = start_inputs.derive_start(stored);
             if selection.may_include(subscription.mailbox) {
                 // The random mailbox stands for the own one, unless the profile has got an address.
                 let is_first =
@@ -101,7 +105,8 @@ impl Client {
                 let sync_time = sync_time.filter(|_| !is_first);
                 let due_time_ms = sync_time.and_then(|time| subscription.get_sync_time_ms(time));
                 let target = create_target(rows, &network, subscription, &mut rng);
-                targets.extend(target.map(|target| Target { due_time_ms, ..target }));
+                let repeats_last_record = selection == Selection::Due;
+                targets.extend(target.map(|it| Target { due_time_ms, repeats_last_record, ..it }));
             }
         }
         // The own mailbox's checkpoint shows whether the servers have deleted unread notices.
@@ -133,7 +138,8 @@ impl Client {
         let allowance = snapshot.get_queue_allowance(credit_count, rows.is_desk(&network));
         let is_deferrable = selection == Selection::Due
             && !targets.is_empty()
-            && rows.allows_deferral(SystemTime::now());
+            && rows.allows_deferral(SystemTime::now())
+            && !rows.has_urgent_first_read(network.get_schedule());
         let first_operation = Ok(None);
         Ok(ReadPlan {
             selection,
@@ -194,7 +200,7 @@ fn create_target(
             (selector, period, Some(window.start_ms))
         }
         Mailbox::Random(prefix) => {
-            let start_time_ms = subscription.get_random_start_ms(network.get_schedule());
+            let start_time_ms = rows.get_random_start_ms(&subscription, network);
             (prefix.to_selector(), u32::MAX, Some(start_time_ms))
         }
         Mailbox::Reply(_) | Mailbox::Shared(_) => {
@@ -222,12 +228,9 @@ fn create_target(
     // Only a record with the period's last expiry can be agreed after its expiry.
     let downloaded_time_ms = (checked_end_ms.and(subscription.checked_time_ms))
         .map(|time_ms| time_ms.min(schedule.get_last_expiry_ms(first_period) / 1000 * 1000));
+    let is_guess = subscription.is_unstarted() && rows.list_requests_of(mailbox).next().is_none();
     let fetch_plan = FetchPlan {
-        periods: first_period..=if subscription.is_unstarted() {
-            first_period
-        } else {
-            last_period
-        },
+        periods: first_period..=if is_guess { first_period } else { last_period },
         cursors: subscription.cursors,
         start_time_ms: start_time_ms
             .filter(|time_ms| *time_ms > period_start_ms)
@@ -243,6 +246,7 @@ fn create_target(
         due_time_ms: None,
         downloaded_time_ms,
         is_interactive: false,
+        repeats_last_record: false,
     })
 }
 

@@ -3,22 +3,16 @@
 //! Its requests to one recipient name this mailbox for their replies. Two recipients who saw the same name
 //! could link their sources, so a mailbox serves one recipient and is then replaced.
 
-use std::{
-    ops::Range,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Address, Network, Schedule, archive::is_archive, reply::MailboxPrefix};
 
-use super::{Mailbox, Subscription, subscription::DownloadEnd};
+use super::{LastExpiry, Mailbox, Subscription, random_start::guess_time_ms};
 use crate::{
     Draft, OutboxEntry, Profile, ProfileError, ProfileErrorKind,
     profile::{Entry, Identity, OpenRequest, SentRequest, StorageResult, Transaction},
 };
-
-/// A read without a cursor names the hour of the last check. Its exact time would link the two reads.
-const START_TIME_STEP_MS: u64 = 3600 * 1000;
 
 /// Says that a request which has been closed named the random mailbox.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -29,33 +23,6 @@ impl Entry for RevealedMailbox {
     type Key = ();
 
     fn get_key(&self) {}
-}
-
-impl Subscription {
-    /// Returns whether this is a random mailbox that has never been checked. No request names it yet, and
-    /// its `first_open_period` is only a guess.
-    pub(super) fn is_unstarted(&self) -> bool {
-        matches!(self.mailbox, Mailbox::Random(_)) && self.checked_time_ms.is_none()
-    }
-
-    /// Returns the time from which a random mailbox is read in a period without a cursor.
-    pub(super) fn get_random_start_ms(&self, schedule: &Schedule) -> u64 {
-        let time_ms = self.checked_time_ms.unwrap_or_else(|| guess_time_ms() + START_TIME_STEP_MS);
-        (time_ms - time_ms % START_TIME_STEP_MS)
-            .min(schedule.get_period_end_ms(self.first_open_period))
-    }
-
-    /// Returns whether the fresh download `end` counts as a check. The first download of a random mailbox
-    /// reads one guessed period, so this corrects a wrong guess.
-    pub(super) fn accept_guessed_period(&mut self, schedule: &Schedule, end: &DownloadEnd) -> bool {
-        let period = schedule.get_period(end.get_time_ms());
-        let has_read_period = end.logs.iter().any(|range| range.log.period == period);
-        if self.is_unstarted() && !has_read_period {
-            *self = Self::new(self.mailbox, period);
-            return true;
-        }
-        has_read_period || !matches!(self.mailbox, Mailbox::Random(_))
-    }
 }
 
 impl Profile {
@@ -84,9 +51,13 @@ impl Transaction<'_> {
         draft: &Draft,
         recipient: &Address,
     ) -> StorageResult<Option<MailboxPrefix>> {
-        let subscription = self.find_random_subscription()?.filter(|it| !it.is_unstarted());
-        let Some(Mailbox::Random(prefix)) = subscription.map(|it| it.mailbox) else {
-            return Ok(None);
+        let prefix = match self.find_random_subscription()? {
+            Some(it @ Subscription { mailbox: Mailbox::Random(prefix), .. })
+                if self.has_position(&it)? =>
+            {
+                prefix
+            }
+            _ => return Ok(None),
         };
         // A running send may have selected the mailbox, and has no request yet.
         for other in self.list::<Draft>()? {
@@ -100,11 +71,9 @@ impl Transaction<'_> {
     /// Returns whether the profile has no address, and no request to another than `recipient` names its
     /// random mailbox.
     pub(crate) fn can_share_random_mailbox(&self, recipient: &Address) -> StorageResult<bool> {
-        let requests = match self.find_random_subscription()? {
-            Some(subscription) if !subscription.is_unstarted() => {
-                self.list_requests_of(subscription.mailbox)?
-            }
-            _ => Vec::from_iter(self.find_adoptable_request()?.map(|(request, _)| request)),
+        let requests = match self.find_mailbox_in_use()? {
+            Some(mailbox) => self.list_requests_of(mailbox)?,
+            None => Vec::from_iter(self.find_adoptable_request()?.map(|(request, _)| request)),
         };
         for request in requests {
             if self.get::<SentRequest>(&request.id)?.is_none_or(|it| it.address != *recipient) {
@@ -132,10 +101,11 @@ impl Transaction<'_> {
         }
         self.delete::<Subscription>(&old.mailbox)?;
         if has_address {
-            return Ok(());
+            return self.delete::<LastExpiry>(&()).map(drop);
         }
         let mailbox = std::iter::repeat_with(draw_mailbox).find(|it| *it != old.mailbox);
         let mailbox = mailbox.expect("the iterator is infinite");
+        self.keep_last_expiry()?;
         self.put(&Subscription { mailbox, cursors: Default::default(), ..old })
     }
 
@@ -146,7 +116,7 @@ impl Transaction<'_> {
         schedule: &Schedule,
     ) -> StorageResult<Range<u32>> {
         let get_periods = |request: OpenRequest| {
-            let start_ms = request.key.get_capability().get_polling_window().start;
+            let start_ms = request.get_polling_start_ms();
             schedule.get_period(start_ms)..request.get_last_period(schedule).saturating_add(1)
         };
         let periods = self.list_requests_of(mailbox)?.into_iter().map(get_periods);
@@ -155,7 +125,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the open requests whose replies arrive in `mailbox`.
-    fn list_requests_of(&self, mailbox: Mailbox) -> StorageResult<Vec<OpenRequest>> {
+    pub(super) fn list_requests_of(&self, mailbox: Mailbox) -> StorageResult<Vec<OpenRequest>> {
         let mut requests = self.list::<OpenRequest>()?;
         requests.retain(|request| request.mailbox == mailbox);
         Ok(requests)
@@ -164,6 +134,14 @@ impl Transaction<'_> {
     fn find_random_subscription(&self) -> StorageResult<Option<Subscription>> {
         let mut subscriptions = self.list::<Subscription>()?.into_iter();
         Ok(subscriptions.find(|it| matches!(it.mailbox, Mailbox::Random(_))))
+    }
+
+    /// Returns the random mailbox if a request names it or may do so. Any other yields to an adoption.
+    fn find_mailbox_in_use(&self) -> StorageResult<Option<Mailbox>> {
+        let Some(subscription) = self.find_random_subscription()? else { return Ok(None) };
+        let is_in_use = self.has_position(&subscription)?
+            || !self.list_requests_of(subscription.mailbox)?.is_empty();
+        Ok(is_in_use.then_some(subscription.mailbox))
     }
 
     fn open_random_mailbox(&self, network: &Network) -> StorageResult<()> {
@@ -180,15 +158,12 @@ impl Transaction<'_> {
 
     /// An adoption waits for an empty page queue, whose pages have the mailbox's earlier key.
     fn needs_random_mailbox(&self) -> StorageResult<bool> {
-        let subscription = self.find_random_subscription()?;
-        if self.get::<Identity>(&())?.is_some()
-            || subscription.as_ref().is_some_and(|it| !it.is_unstarted())
-        {
+        if self.get::<Identity>(&())?.is_some() || self.find_mailbox_in_use()?.is_some() {
             return Ok(false);
         }
         Ok(match self.find_adoptable_request()? {
             Some(_) => self.count_untried_records()? == 0,
-            None => subscription.is_none(),
+            None => self.find_random_subscription()?.is_none(),
         })
     }
 
@@ -214,18 +189,11 @@ impl Transaction<'_> {
         }
         let capability = request.key.get_capability();
         let mailbox = Mailbox::Random(MailboxPrefix::from_selector(&capability.select_mailbox()));
-        // No reply precedes the polling window.
-        let checked_time_ms = old.checked_time_ms.max(Some(capability.get_polling_window().start));
         self.delete::<Subscription>(&old.mailbox)?;
         self.move_parts(old.mailbox, mailbox)?;
-        self.put(&Subscription { mailbox, checked_time_ms, due_time_ms: None, ..old })?;
+        self.put(&Subscription { mailbox, due_time_ms: None, ..old })?;
         self.put(&OpenRequest { mailbox, ..request })
     }
-}
-
-/// With the device's time, a profile's first read is like any later one. A wrong clock changes only its size.
-fn guess_time_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 fn draw_mailbox() -> Mailbox {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_protocol::{Digest, Schedule, VerifiedCheckpoint, reply::MailboxPrefix};
+use qcf_protocol::{
+    Digest, Schedule, VerifiedCheckpoint, archive::ARCHIVE_FLAG, reply::MailboxPrefix,
+};
 
 use super::{AgreedTime, desk::DORMANT_DUE_TIME_MS, schedule::MAX_DUE_DELAY};
 use crate::{
@@ -155,7 +157,9 @@ impl Subscription {
 
     /// Returns the agreed time until which the servers keep every record that is not downloaded.
     pub fn get_deadline_ms(&self, latest_time: AgreedTime) -> u64 {
-        latest_time.get_deadline_ms(self.first_open_period.max(self.first_promised_period))
+        // An archive is deleted with the period that its number names.
+        let period = self.first_open_period.max(self.first_promised_period) & !ARCHIVE_FLAG;
+        latest_time.get_deadline_ms(period)
     }
 
     fn close_periods_before(&mut self, period: u32) {
@@ -311,7 +315,10 @@ impl Transaction<'_> {
         position: u64,
     ) -> StorageResult<()> {
         let Some(mut subscription) = self.get::<Subscription>(&mailbox)? else { return Ok(()) };
-        if period != subscription.first_open_period {
+        // A download that was planned before a request named the random mailbox may start after its reply.
+        let has_random_cursor =
+            matches!(mailbox, Mailbox::Random(_)) && subscription.cursors.contains_key(&period);
+        if period != subscription.first_open_period || has_random_cursor {
             return Ok(());
         }
         let cursor = subscription.cursors.entry(period).or_default();
@@ -335,7 +342,10 @@ impl Transaction<'_> {
             // A renewal during the download has added periods that it did not read.
             let is_renewed = scope.mailbox == Mailbox::Own
                 && self.get::<Identity>(&())?.is_some_and(|it| it.last_period > scope.last_period);
-            fresh_end = fresh_end.filter(|end| subscription.accept_guessed_period(schedule, end));
+            if let (Mailbox::Random(_), Some(end)) = (scope.mailbox, fresh_end) {
+                let is_check = self.accept_random_download(&mut subscription, schedule, end)?;
+                fresh_end = fresh_end.filter(|_| is_check);
+            }
             fresh_end = fresh_end.filter(|end| {
                 end.logs.iter().all(|range| subscription.has_stored(range))
                     && !(is_renewed && schedule.get_period(end.get_time_ms()) > scope.last_period)
@@ -358,7 +368,10 @@ impl Transaction<'_> {
         for request in self.list::<OpenRequest>()? {
             let subscription = self.get::<Subscription>(&request.mailbox)?;
             let held_period = self.find_first_held_period(request.mailbox)?;
-            if subscription.is_none_or(|it| it.has_passed_replies(&request, &schedule))
+            let is_passed = |it: Subscription| {
+                it.has_passed_replies(&request, &schedule) && !it.delays_replacement(&schedule)
+            };
+            if subscription.is_none_or(is_passed)
                 && held_period.is_none_or(|it| it > request.get_last_period(&schedule))
             {
                 finished_requests.push(request);

@@ -181,6 +181,29 @@ async fn request_that_joins_a_shared_mailbox_gets_its_earlier_reply_and_outlasts
     assert_eq!(device.get_profile().list_mailboxes().unwrap().len(), 3);
 }
 
+/// journal/bugs/fixed/client/clients-202.md, journal/bugs/fixed/client/clients-205.md
+#[tokio::test(start_paused = true)]
+async fn second_restore_warns_of_a_deleted_period_exactly_if_it_was_not_read() {
+    for (request_count, is_read) in [(1, false), (2, false), (1, true), (2, true)] {
+        let (simulation, _, source) = prepare_shared_mailbox(true).await;
+        let (codename, device) = (source.get_codename().await.unwrap(), User::new(&simulation));
+        simulation.advance_time(28 * DAY_MS);
+        for _ in 0..request_count {
+            let _ = source.send_saved(&get_bob(), "early").await;
+        }
+        device.restore_requests(&get_bob(), &codename).await.unwrap();
+        simulation.advance_time(2 * DAY_MS);
+        if is_read {
+            device.fetch_fresh().await;
+        }
+        simulation.advance_time(30 * DAY_MS);
+        let _ = source.send_saved(&get_bob(), "late").await;
+        device.restore_requests(&get_bob(), &codename).await.unwrap();
+        let missed_periods = device.fetch_fresh().await.completeness.list_missed_periods();
+        assert_eq!(missed_periods.contains(&3), !is_read, "{request_count} requests");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn backup_counts_only_with_a_receipt_and_a_named_request_gets_none() {
     let pair = Pair::new();

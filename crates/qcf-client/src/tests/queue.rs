@@ -41,7 +41,7 @@ fn create_costly_simulation() -> Arc<Simulation> {
     simulation
 }
 
-fn create_long_note() -> String {
+pub(super) fn create_long_note() -> String {
     let mut rng = StdRng::seed_from_u64(1);
     (0..1100).map(|_| char::from(rng.sample(rand::distr::Alphanumeric))).collect()
 }

@@ -112,6 +112,16 @@ async fn sync_within_a_day_of_a_deadline_by_the_device_clock_is_not_deferrable()
     assert_eq!(times_ms.map(allows_deferral), [true, true, false, false]);
 }
 
+/// journal/bugs/fixed/client/firstsync-1.md
+#[tokio::test(start_paused = true)]
+async fn first_sync_of_a_profile_that_awaits_a_reply_is_deferred_too() {
+    let (simulation, _) = create_user().await;
+    let source = User::new(&simulation);
+    let _ = source.send_saved(&get_ada(), "tip").await;
+    assert!(run_sync(&simulation, &source).await.is_deferred());
+    assert_eq!(run_sync(&simulation, &source).await.freshness, Freshness::Fresh);
+}
+
 /// A relay could otherwise tell a new profile from one that awaits a reply.
 #[tokio::test(start_paused = true)]
 async fn first_sync_of_a_new_profile_is_deferred_like_any_other() {

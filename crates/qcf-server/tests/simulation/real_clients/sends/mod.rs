@@ -6,6 +6,7 @@ mod long_notes;
 mod lying_servers;
 mod outages;
 mod outcomes;
+mod period_ends;
 mod queue;
 mod receipts;
 mod revocation;
