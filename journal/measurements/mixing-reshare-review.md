@@ -35,7 +35,7 @@ The shuffle's prover and verifier agree with the five equations of the docs. [An
 
 ## What remains
 
-- A smaller pending roster can decrypt with its own f + 1 from its reshare on, even if the change is withdrawn ([reshare-7](../bugs/open/mixing/reshare-7.md)).
+- A smaller pending roster can decrypt with its own f + 1 from its reshare on, even if the change is withdrawn ([shrink-1](../bugs/fixed/mixing/shrink-1.md)).
 - A removed server that is offline keeps shares that are valid for the keys in use, until it learns of its removal ([reshare-8](../bugs/fixed/mixing/reshare-8.md)).
 - Whoever has decrypted an abandoned batch can submit its records again until their expiry's last slot closes, although their senders were refused. That needs 14 shares of a key that the operators believe lost.
 - Of the close of periods, it read the ledger's retention and the header's delay. It did not review the readers, the registration's extra keys or the state transfer.

@@ -181,8 +181,8 @@ def audit_hops(
         digests.append(compute_output_digest(rows))
         proof_digests.append(hash_labeled("qcf-v1-mixing-shuffle-proof", proof))
     require(
-        len(set(authors)) == len(authors) >= key_set.threshold,
-        f"the authors are {authors}, expected {key_set.threshold} distinct ones",
+        len(set(authors)) == len(authors) >= key_set.hop_count,
+        f"the authors are {authors}, expected {key_set.hop_count} distinct ones",
     )
     compare_field(batch, "hop_output_digests", digests[1:])
     compare_field(batch, "hop_proof_digests", proof_digests)

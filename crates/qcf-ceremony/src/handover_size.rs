@@ -3,7 +3,7 @@
 use qcf_crypto::ed25519::Signature;
 use qcf_protocol::{
     Change, Descriptor, Handover, Member, Nonce, Proposal, Roster,
-    change::readiness::{MemberState, Readiness, list_new_members},
+    change::readiness::{MemberState, Readiness, check_consent, check_coverage, find_signer_index},
     codec,
     constants::MAX_CHANGE_SIZE,
     roster::get_quorum,
@@ -15,17 +15,18 @@ use crate::Error;
 /// statements that its validity does not need. `current` is the roster that it ends.
 pub fn remove_surplus_signatures(change: &mut Change, current: &Roster) {
     let is_too_large = codec::encode(&*change).len() > MAX_CHANGE_SIZE;
-    let Some(Handover { roster, .. }) = change.handover.as_ref().filter(|_| is_too_large) else {
-        return;
-    };
+    let Some(handover) = change.handover.as_ref().filter(|_| is_too_large) else { return };
     while change.approvals.len() > current.get_quorum() {
         change.approvals.pop_last();
     }
-    let new_indexes = Vec::from_iter(list_new_members(current, roster));
-    let surplus_count = change.readiness.len().saturating_sub(roster.get_quorum());
-    let continuing = change.readiness.keys().filter(|index| !new_indexes.contains(index));
-    for index in Vec::from_iter(continuing.copied().take(surplus_count)) {
+    // Those of departing servers go first, since they count towards only one of the two quorums.
+    for (index, readiness) in change.readiness.clone().into_iter().rev() {
         change.readiness.remove(&index);
+        let result = check_coverage(&change.readiness, current, &handover.roster)
+            .and(check_consent(&change.readiness, current, handover));
+        if result.is_err() {
+            change.readiness.insert(index, readiness);
+        }
     }
 }
 
@@ -44,11 +45,15 @@ pub(crate) fn check_handover_size(
         members: descriptors.iter().cloned().map(create_member).collect(),
     };
     let state = MemberState::Ready { time_ms: 0, run_nonce: Nonce([0; 32]) };
+    let readiness = (roster.members.iter().chain(&current.members))
+        .filter_map(|member| find_signer_index(current, &roster, &member.descriptor.identity_key))
+        .map(|index| (index, Readiness { state, signature }))
+        .collect();
     let mut change = Change {
         proposal: proposal.clone(),
         approvals: (0..).zip(vec![signature; current.members.len()]).collect(),
         handover: Some(Handover { roster, endorsements: Vec::new() }),
-        readiness: (0..).zip(vec![Readiness { state, signature }; member_count]).collect(),
+        readiness,
     };
     remove_surplus_signatures(&mut change, current);
     let size = codec::encode(&change).len();

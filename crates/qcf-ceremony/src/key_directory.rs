@@ -208,11 +208,13 @@ impl KeyDirectory {
                 attempt.erase()?;
             }
         }
-        // A server without the keys of any roster can use no share of a mixing key.
-        match self.list_attempts(|_| true)?.is_empty() {
-            true => self.erase_mixing_shares(|_| true),
-            false => Ok(()),
+        // A member may have lost only the keys of its roster, and its shares then still count.
+        if self.list_attempts(|_| true)?.is_empty()
+            && config.roster.find_index(&self.load_identity()?.get_public_key()).is_none()
+        {
+            self.erase_mixing_shares(|_| true)?;
         }
+        Ok(())
     }
 
     /// Fails if the server could not erase the files of a ceremony. It takes the owner of the identity

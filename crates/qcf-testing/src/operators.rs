@@ -66,8 +66,9 @@ pub fn set_readiness(change: &mut Change, current: &Roster, mut statements: Read
     // Servers pass on statements unverified, so a faulty member's may be forged.
     let subject = ReadinessSubject::new(change.proposal.compute_digest(), next);
     statements.retain(|&index, readiness| {
-        readiness.get_deadline_ms().is_some() && subject.verify(next, index, readiness).is_ok()
+        readiness.get_deadline_ms().is_some()
+            && subject.verify(current, next, index, readiness).is_ok()
     });
     change.readiness = statements;
-    check_coverage(&change.readiness, current, next).is_ok()
+    check_coverage(&change.readiness, current, next).and(change.check_roster_rules(current)).is_ok()
 }

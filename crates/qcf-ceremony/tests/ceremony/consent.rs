@@ -60,7 +60,8 @@ fn keys_of_a_reshare_are_erased_once_no_block_can_apply_it() {
     }
 }
 
-/// Server 3 holds no other keys, as a new server that was offline when its reshare expired.
+/// Server 3 holds no other keys, as a new server that was offline when its reshare expired. Its shares stay only
+/// if the current roster lists it.
 #[test]
 fn mixing_shares_are_erased_with_the_last_roster_keys() {
     let servers = create_servers(4);
@@ -69,9 +70,14 @@ fn mixing_shares_are_erased_with_the_last_roster_keys() {
     fs::remove_dir_all(servers[3].get_path("keys/rosters")).unwrap();
     run_reshare(&network, &file, &servers);
     let expiry_ms = file.get_proposal().expiry_ms.unwrap();
-    for (index, time_ms, expected) in
-        [(0, expiry_ms + 1, true), (3, expiry_ms, true), (3, expiry_ms + 1, false)]
-    {
+    let mut without_last = config.clone();
+    without_last.roster.members.pop();
+    for (index, config, time_ms, expected) in [
+        (0, &without_last, expiry_ms + 1, true),
+        (3, &without_last, expiry_ms, true),
+        (3, &without_last, expiry_ms + 1, false),
+        (3, config, expiry_ms + 1, true),
+    ] {
         let server = &servers[index];
         fs::create_dir_all(server.get_path("keys/mixing")).unwrap();
         fs::write(server.get_path("keys/mixing/1"), [7; 32]).unwrap();

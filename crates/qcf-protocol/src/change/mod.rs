@@ -12,14 +12,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519, hash::hash_labeled};
 use serde::{Deserialize, Serialize};
 
-use self::readiness::{ReadinessMap, ReadinessSubject, check_coverage};
+use self::readiness::{ReadinessMap, ReadinessSubject, check_consent, check_coverage};
 use crate::{
     Config, Descriptor, Network, Parameters, Roster, ServerIndex, SlotHistory, VerifyError,
     codec::encode,
     constants::{MAX_CHANGE_SIZE, MAX_SLOT_HISTORY_SIZE},
     error::{Field, require, require_equal},
     mixing::MixingError,
-    roster::validate_descriptors,
+    roster::{get_quorum, validate_descriptors},
 };
 
 /// An operator key signs [`Proposal::compute_digest`] under this label.
@@ -61,6 +61,15 @@ pub enum ChangeError {
     NotReady { index: ServerIndex },
     #[error("{count} members of the new roster are ready, and the handover needs {required}")]
     TooFewReady { count: usize, required: usize },
+    #[error(
+        "{count} members of the current roster consent to the handover, and it needs {required}"
+    )]
+    TooFewConsenting { count: usize, required: usize },
+    #[error(
+        "{quorum} of {server_count} servers could derive every key, and {fault_limit} of the current ones may be \
+        faulty; remove the servers in several changes"
+    )]
+    RosterTooSmall { server_count: usize, quorum: usize, fault_limit: usize },
     #[error("a member was ready until {deadline_ms} ms, and the agreed time is {time_ms} ms")]
     ReadinessExpired { deadline_ms: u64, time_ms: u64 },
     #[error("the pending reshare expires at {expiry_ms} ms, and only a later proposal replaces it")]
@@ -172,6 +181,17 @@ impl Proposal {
         }
     }
 
+    /// Checks that the servers that may be faulty in `current` are no quorum of the next roster, which holds
+    /// shares of the master key even if the change never applies.
+    pub fn check_roster_size(&self, current: &Roster) -> Result<(), ChangeError> {
+        let server_count = self.descriptors.as_ref().map_or(current.members.len(), Vec::len);
+        let (quorum, fault_limit) = (get_quorum(server_count.max(1)), current.get_fault_limit());
+        if quorum <= fault_limit {
+            return Err(ChangeError::RosterTooSmall { server_count, quorum, fault_limit });
+        }
+        Ok(())
+    }
+
     /// Returns whether `period` would map addresses to other mailboxes than it does in `network`. Once the
     /// servers mix, a period keeps its [initial desks](crate::listing) whatever is listed.
     pub fn changes_layout(&self, network: &Network, period: u32) -> bool {
@@ -201,6 +221,13 @@ impl Change {
     pub fn get_deadline_ms(&self) -> u64 {
         let deadlines = self.readiness.values().filter_map(|readiness| readiness.get_deadline_ms());
         deadlines.fold(self.proposal.expiry_ms.unwrap_or(0), u64::min)
+    }
+
+    /// Checks the rules for a change of the roster that blocks have since header version 2. It verifies no
+    /// signature.
+    pub fn check_roster_rules(&self, current: &Roster) -> Result<(), ChangeError> {
+        self.proposal.check_roster_size(current)?;
+        self.handover.as_ref().map_or(Ok(()), |it| check_consent(&self.readiness, current, it))
     }
 
     /// Checks the rules that depend on the time of the block. It verifies no signature.
@@ -240,7 +267,7 @@ impl Change {
             check_coverage(&self.readiness, &network.get_config().roster, roster)?;
             let subject = ReadinessSubject::new(self.proposal.compute_digest(), roster);
             for (&index, readiness) in &self.readiness {
-                subject.verify(roster, index, readiness)?;
+                subject.verify(&network.get_config().roster, roster, index, readiness)?;
             }
         }
         network.validate_next_roster(roster)

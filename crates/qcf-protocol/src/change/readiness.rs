@@ -1,15 +1,15 @@
-//! The statements by which the members of a new roster permit the handover to it.
+//! The statements by which the members of a new roster, and those who leave, permit the handover to it.
 //!
 //! An endorsement never expires, and the last member to sign can keep the complete set to itself.
 //! So a block also needs recent statements, which a running server signs only while it holds the
-//! roster's keys, has the logs, and has its operator's consent.
+//! roster's keys, has the logs, and has its operator's consent. A departing server needs no keys.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{Digest, ed25519};
 
-use super::ChangeError;
+use super::{ChangeError, Handover};
 use crate::{Nonce, Roster, ServerIndex, VerifyError};
 
 /// An identity key signs (proposal digest, roster digest, [`MemberState`]) under this label.
@@ -18,7 +18,7 @@ const READINESS_LABEL: &str = "qcf-v2-readiness";
 /// link, and bounds both the records that a ready member lacks and the delay of a withdrawal.
 pub const READINESS_LIFETIME_MS: u64 = 60_000;
 
-/// Statements by index in the new roster.
+/// Statements by the index that [`find_signer_index`] gives.
 pub type ReadinessMap = BTreeMap<ServerIndex, Readiness>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,18 +55,19 @@ impl ReadinessSubject {
         Readiness { state, signature: identity.sign(READINESS_LABEL, &(self, state)) }
     }
 
-    /// Verifies that member `index` of `roster` signed `readiness`.
+    /// Verifies that the signer `index` of a handover from `current` to `next` signed `readiness`.
     pub fn verify(
         &self,
-        roster: &Roster,
+        current: &Roster,
+        next: &Roster,
         index: ServerIndex,
         readiness: &Readiness,
     ) -> Result<(), VerifyError> {
-        let member = roster.members.get(usize::from(index));
-        let member = member
-            .ok_or(VerifyError::UnknownServer { index, server_count: roster.members.len() })?;
-        let (key, signed) = (member.descriptor.identity_key, (self, readiness.state));
-        Ok(key.verify(READINESS_LABEL, &signed, &readiness.signature)?)
+        let key = (next.members.iter().chain(&current.members).nth(index.into()))
+            .map(|member| member.descriptor.identity_key)
+            .filter(|key| find_signer_index(current, next, key) == Some(index))
+            .ok_or(VerifyError::UnknownServer { index, server_count: next.members.len() })?;
+        Ok(key.verify(READINESS_LABEL, &(self, readiness.state), &readiness.signature)?)
     }
 }
 
@@ -80,6 +81,18 @@ impl Readiness {
             MemberState::CatchingUp { .. } => None,
         }
     }
+}
+
+/// Returns the index in `next` of the server with `identity_key`. That of a departing server is the size of
+/// `next` plus its index in `current`.
+pub fn find_signer_index(
+    current: &Roster,
+    next: &Roster,
+    identity_key: &ed25519::PublicKey,
+) -> Option<ServerIndex> {
+    let find_departing =
+        || Some(next.members.len() as ServerIndex + current.find_index(identity_key)?);
+    next.find_index(identity_key).or_else(find_departing)
 }
 
 /// Returns the indexes in `next` of the members that `current` lacks.
@@ -103,9 +116,31 @@ pub fn check_coverage(
     if let Some(index) = required_indexes.find(|index| !is_ready(index)) {
         return Err(ChangeError::NotReady { index });
     }
-    let (count, required) = (statements.len(), next.get_quorum());
+    let (count, required) =
+        (statements.range(..next.members.len() as ServerIndex).count(), next.get_quorum());
     if count < required {
         return Err(ChangeError::TooFewReady { count, required });
+    }
+    Ok(())
+}
+
+/// Checks that a quorum of `current` has a statement, so that any f + 1 of its members can withdraw a change.
+/// The departing servers know only a roster that the ledger has produced, so they count for an endorsed one.
+pub fn check_consent(
+    statements: &ReadinessMap,
+    current: &Roster,
+    handover: &Handover,
+) -> Result<(), ChangeError> {
+    let next = &handover.roster;
+    let indexes = (current.members.iter())
+        .filter_map(|member| find_signer_index(current, next, &member.descriptor.identity_key));
+    let has_consented = |index: &ServerIndex| {
+        statements.contains_key(index)
+            || (handover.is_endorsed() && usize::from(*index) >= next.members.len())
+    };
+    let (count, required) = (indexes.filter(has_consented).count(), current.get_quorum());
+    if count < required {
+        return Err(ChangeError::TooFewConsenting { count, required });
     }
     Ok(())
 }

@@ -37,8 +37,8 @@ pub use slot::{BatchId, MixingSlot, compute_cover_count};
 pub use state::{KeyAnnouncement, MixingProof, MixingView, VerifiedMixingView};
 pub use tables::{Retention, TableKind, get_manifest_log};
 pub use transaction::{
-    Attestations, DkgStep, HopCertificate, HopId, HopStatement, SignedHop, SignedStatement,
-    SliceCertificate, SliceResult, Statement, Transaction,
+    Attestations, DkgStep, HopCertificate, HopId, HopStatement, ShareReport, SignedHop,
+    SignedStatement, SliceCertificate, SliceResult, Statement, Transaction,
 };
 pub use upload::{
     MAX_RELEASE_DELAY_MS, MAX_UPLOAD_HOLD_MS, PaddedUpload, UploadAnswer, UploadOffer,
@@ -85,6 +85,8 @@ pub enum MixingError {
     WrongKeyStep { number: u64 },
     #[error("server {index} has already taken this step")]
     RepeatedServer { index: ServerIndex },
+    #[error("a report of missing shares has no time, which only blocks of header version 1 permit")]
+    UndatedShareReport,
     #[error("the roster cannot change before {key_count} mixing keys are reshared to it")]
     MissingReshares { key_count: usize },
     #[error("a handover is pending already, and this change neither extends nor replaces it")]

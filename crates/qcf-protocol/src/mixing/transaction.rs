@@ -109,10 +109,20 @@ pub enum Statement {
     },
     /// No peer has supplied the input of this hop.
     OutputLost(HopId),
-    /// The server has no valid shares from the DKG `share_number`.
+    /// What blocks of header version 1 have in place of a [`ShareReport`] without shares.
     SharesMissing {
         share_number: u64,
     },
+    Shares(ShareReport),
+}
+
+/// Whether the server has valid shares from the DKG `share_number`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShareReport {
+    pub share_number: u64,
+    pub has_shares: bool,
+    /// The agreed time at which it has looked. The report expires, so that nobody can post it again once it is false.
+    pub time_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

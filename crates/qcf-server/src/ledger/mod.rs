@@ -28,11 +28,12 @@ pub use initial::InitialLogs;
 pub use mixing::{MixingState, ProofContext};
 use qcf_consensus::leaders::Penalties;
 use qcf_protocol::{
-    Digest, Frontier, Head, HeadProof, LogId, Network, Slot, WorkTerms,
+    Change, Digest, Frontier, Head, HeadProof, LogId, Network, Slot, WorkTerms,
     archive::is_archive,
     beacon::{Beacon, BeaconProof},
+    error::require,
     merkle::Tree,
-    mixing::{Envelope, MixingError, MixingProof, Retention, TableKind, Transaction},
+    mixing::{Envelope, MixingError, MixingProof, Retention, Statement, TableKind, Transaction},
     registration::RevocationList,
 };
 pub use record_index::{
@@ -171,6 +172,9 @@ impl Ledger {
         transaction: &Transaction,
         find_position: impl Fn(&RecordKey, u32) -> Option<u64>,
     ) -> Result<ProofContext, Invalid> {
+        if let Transaction::Reshare(change) | Transaction::Handover(change) = transaction {
+            self.check_roster_rules(network, change)?;
+        }
         let reshares = self.get_reshares();
         match transaction {
             Transaction::Reshare(change) => {
@@ -184,6 +188,10 @@ impl Ledger {
                     .map(ProofContext::Reshare);
             }
             Transaction::Handover(change) => reshares.check_handover(change)?,
+            Transaction::Statement(signed) if self.version > 1 => {
+                let is_legacy = matches!(signed.statement, Statement::SharesMissing { .. });
+                require(!is_legacy, MixingError::UndatedShareReport)?;
+            }
             _ => {}
         }
         let mixing = self.get_mixing().ok_or(MixingError::NotEnabled)?;
@@ -201,6 +209,13 @@ impl Ledger {
             }
         }
         Ok(context)
+    }
+
+    fn check_roster_rules(&self, network: &Network, change: &Change) -> Result<(), Invalid> {
+        if self.version > 1 {
+            change.check_roster_rules(&network.get_config().roster)?;
+        }
+        Ok(())
     }
 
     /// Ends a block: moves the cutoff, deletes the revocations and the tables of mixing that have expired,

@@ -253,6 +253,15 @@ fn a_change_needs_a_quorum_of_unexpired_approvals() {
 }
 
 #[test]
+fn an_unapproved_change_without_layouts_is_refused() {
+    let chain = TestChain::new();
+    let mut block = Block::clone(&chain.build_block(START_MS + 1, &[]).unwrap().block);
+    block.body = chain.create_change_body(0, u64::MAX);
+    block.body.change.as_mut().unwrap().proposal.parameters.layouts.clear();
+    assert_refused!(chain.verify_block(&block), Invalid::OutOfRange { .. });
+}
+
+#[test]
 fn a_change_ends_its_epoch_and_the_next_starts_at_view_1_without_penalties() {
     let mut chain = TestChain::new();
     let last =

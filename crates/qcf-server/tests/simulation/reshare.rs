@@ -9,6 +9,7 @@ use qcf_store::fault_injection::PowerLoss;
 use qcf_testing::{
     byzantine::{StepFilter, WithheldSteps},
     cluster::{Cluster, Setup},
+    operators::{add_reshare_result, set_readiness},
 };
 
 use crate::mixing::evidence::{check_evidence, list_faults};
@@ -228,6 +229,46 @@ fn nothing_is_dealt_while_more_than_f_operators_have_abandoned_the_proposal() {
         // The last operator cannot keep the others from the change, and its server stays a member.
         check_shares(cluster).await;
     });
+}
+
+/// The new roster's quorum is ready in each case. In the second, both servers that abandon it depart.
+#[test]
+fn no_handover_follows_once_more_than_f_members_have_abandoned_a_finished_reshare() {
+    for members in [vec![0, 1, 2, 3, 4, 5, 6], vec![4, 5, 2, 3]] {
+        Setup { spare_count: 3, ..Setup::for_mixing(4) }.run(async |cluster| {
+            cluster.get_send_terms().await;
+            start_reshare(cluster, members).await;
+            let is_finished =
+                |it: &Cluster| matches!(find_stage(it), Some(ReshareStage::Finished(_)));
+            cluster.wait_until("the reshare", 20_000, is_finished).await;
+            let mut change = cluster.clients.change.take().unwrap();
+            let digest = change.proposal.compute_digest();
+            for server in &cluster.servers[..2] {
+                server.disk.keys.lock().abandoned_proposals.insert(digest);
+            }
+            cluster.run_for(62_000).await;
+
+            let (replica, current) = (
+                cluster.get_replica(3).unwrap().clone(),
+                cluster.network.get_config().roster.clone(),
+            );
+            add_reshare_result(&mut change, &replica).unwrap();
+            let mut statements = replica.list_readiness(digest).await.unwrap();
+            statements.retain(|_, it| it.get_deadline_ms() > Some(cluster.get_true_time_ms()));
+            set_readiness(&mut change, &current, statements);
+            change.verify(&cluster.network).unwrap();
+            for _ in 0..10 {
+                cluster.run_request(replica.submit_change(Box::new(change.clone()))).await;
+                cluster.run_for(1000).await;
+            }
+            assert_eq!(cluster.network.get_config().epoch, 0);
+            assert!(cluster.get_mixing_state().keys.find_next_roster().is_none());
+
+            cluster.servers[0].disk.keys.lock().abandoned_proposals.clear();
+            cluster.clients.change = Some(change);
+            wait_for_handover(cluster).await;
+        });
+    }
 }
 
 #[test]

@@ -162,7 +162,7 @@ async fn collect_readiness(
     let Some(handover) = &change.handover else { return Ok(None) };
     let (operation, digest) = (core.start_operation(), change.proposal.compute_digest());
     let current = core.get_network().get_config().roster.clone();
-    let mut collector = ReadinessCollector::new(digest, current.clone(), &handover.roster);
+    let mut collector = ReadinessCollector::new(digest, current.clone(), handover);
     loop {
         let (checkpoint, statements) =
             tokio::join!(operation.get_fresh_checkpoint(), operation.fetch_readiness(digest));

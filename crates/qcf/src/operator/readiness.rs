@@ -3,10 +3,10 @@
 use std::fmt;
 
 use qcf_protocol::{
-    Digest, Roster, ServerIndex,
+    Digest, Handover, Roster, ServerIndex,
     change::readiness::{
         MemberState, READINESS_LIFETIME_MS, Readiness, ReadinessMap, ReadinessSubject,
-        check_coverage, list_new_members,
+        check_consent, check_coverage, list_new_members,
     },
 };
 
@@ -16,15 +16,17 @@ const MIN_REMAINING_MS: u64 = READINESS_LIFETIME_MS / 2;
 /// The best verified statement of each member. It displays as a progress line.
 pub struct ReadinessCollector<'a> {
     current: Roster,
+    handover: &'a Handover,
     next: &'a Roster,
     subject: ReadinessSubject,
     statements: ReadinessMap,
 }
 
 impl<'a> ReadinessCollector<'a> {
-    pub fn new(proposal_digest: Digest, current: Roster, next: &'a Roster) -> Self {
+    pub fn new(proposal_digest: Digest, current: Roster, handover: &'a Handover) -> Self {
+        let next = &handover.roster;
         let subject = ReadinessSubject::new(proposal_digest, next);
-        Self { current, next, subject, statements: ReadinessMap::new() }
+        Self { current, handover, next, subject, statements: ReadinessMap::new() }
     }
 
     /// Adds what one server reported at agreed time `time_ms`. That server may omit or replay
@@ -39,7 +41,7 @@ impl<'a> ReadinessCollector<'a> {
         for (index, readiness) in statements {
             if is_recent(&readiness)
                 && self.statements.get(&index).map(get_rank) < Some(get_rank(&readiness))
-                && self.subject.verify(self.next, index, &readiness).is_ok()
+                && self.subject.verify(&self.current, self.next, index, &readiness).is_ok()
             {
                 self.statements.insert(index, readiness);
             }
@@ -48,9 +50,15 @@ impl<'a> ReadinessCollector<'a> {
 
     /// Returns the statements for the change, once they suffice.
     pub fn get_complete_statements(&self) -> Option<ReadinessMap> {
+        let statements = self.list_ready_statements();
+        check_coverage(&statements, &self.current, self.next).ok()?;
+        check_consent(&statements, &self.current, self.handover).is_ok().then_some(statements)
+    }
+
+    fn list_ready_statements(&self) -> ReadinessMap {
         let mut statements = self.statements.clone();
         statements.retain(|&index, _| self.is_ready(index));
-        check_coverage(&statements, &self.current, self.next).is_ok().then_some(statements)
+        statements
     }
 
     fn is_ready(&self, index: ServerIndex) -> bool {
@@ -76,6 +84,12 @@ impl fmt::Display for ReadinessCollector<'_> {
         let indexes = 0..self.next.members.len() as ServerIndex;
         let ready_count = indexes.clone().filter(|&index| self.is_ready(index)).count();
         write!(formatter, "Ready for the handover: {ready_count}/{}", indexes.len())?;
+        let statements = self.list_ready_statements();
+        if check_coverage(&statements, &self.current, self.next).is_ok()
+            && let Err(error) = check_consent(&statements, &self.current, self.handover)
+        {
+            return write!(formatter, "; {error}");
+        }
         // Continuing members are named only once they are all that the handover waits for.
         let is_awaited = |index: &ServerIndex| !self.is_ready(*index);
         let mut awaited: Vec<_> =
@@ -84,11 +98,11 @@ impl fmt::Display for ReadinessCollector<'_> {
         let lacks_peers = |index: &ServerIndex| {
             let state = self.statements.get(index).map(|readiness| readiness.state);
             matches!(state, Some(MemberState::CatchingUp { total_record_count: 0, .. }))
-                && self.statements.len() < self.next.get_quorum()
+                && self.statements.range(indexes.clone()).count() < self.next.get_quorum()
         };
         if awaited.iter().all(lacks_peers) && ready_count < self.next.get_quorum() {
             write!(formatter, ", and {} are needed", self.next.get_quorum())?;
-            awaited = indexes.filter(is_awaited).collect();
+            awaited = indexes.clone().filter(is_awaited).collect();
         }
         awaited.iter().try_for_each(|&index| write!(formatter, "; {}", self.describe_member(index)))
     }
@@ -114,7 +128,8 @@ mod tests {
         let next = &test.network.get_config().roster;
         let mut current = next.clone();
         current.members.pop();
-        let mut collector = ReadinessCollector::new(Digest([1; 32]), current, next);
+        let handover = Handover { roster: next.clone(), endorsements: Vec::new() };
+        let mut collector = ReadinessCollector::new(Digest([1; 32]), current, &handover);
         let state = MemberState::CatchingUp { copied_record_count: 0, total_record_count: 0 };
         let readiness = collector.subject.sign(&test.servers[3].identity_key, state);
         collector.add_statements([(3, readiness)].into(), 10);
@@ -128,7 +143,8 @@ mod tests {
         let next = &test.network.get_config().roster;
         let mut current = next.clone();
         current.members.pop();
-        let mut collector = ReadinessCollector::new(Digest([1; 32]), current, next);
+        let handover = Handover { roster: next.clone(), endorsements: Vec::new() };
+        let mut collector = ReadinessCollector::new(Digest([1; 32]), current, &handover);
         let subject = collector.subject;
         let sign = |signer: usize, state| subject.sign(&test.servers[signer].identity_key, state);
         let ready_at = |time_ms| MemberState::Ready { time_ms, run_nonce: Nonce([0; 32]) };
@@ -144,7 +160,10 @@ mod tests {
         assert!(collector.to_string().contains("2/4, and 3 are needed; server-1 (1) has not"));
         assert_eq!(collector.get_complete_statements(), None);
         collector.add_statements([(1, sign(1, ready_at(20))), (2, sign(2, copying))].into(), 20);
-        assert!(collector.get_complete_statements().unwrap().into_keys().eq([0, 1, 3]));
+        assert_eq!(collector.get_complete_statements(), None);
+        assert!(collector.to_string().contains("2 members of the current roster consent"));
+        collector.add_statements([(2, sign(2, ready_at(20)))].into(), 20);
+        assert!(collector.get_complete_statements().unwrap().into_keys().eq([0, 1, 2, 3]));
 
         collector.add_statements([(0, sign(0, ready_at(10)))].into(), 11 + MIN_REMAINING_MS);
         assert_eq!(collector.get_complete_statements(), None);

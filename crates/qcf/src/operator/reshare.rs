@@ -51,7 +51,8 @@ pub async fn wait_for_reshare(
 /// One server has reported `roster`. An honest member signs statements only on the true result.
 fn is_confirmed(change: &Change, roster: &Roster, statements: &ReadinessMap) -> bool {
     let subject = ReadinessSubject::new(change.proposal.compute_digest(), roster);
-    let valid = statements.iter().filter(|(index, it)| subject.verify(roster, **index, it).is_ok());
+    let valid =
+        statements.iter().filter(|(index, it)| subject.verify(roster, roster, **index, it).is_ok());
     let descriptors = change.proposal.descriptors.iter().flatten();
     roster.members.iter().map(|member| &member.descriptor).eq(descriptors)
         && valid.count() > roster.get_fault_limit()

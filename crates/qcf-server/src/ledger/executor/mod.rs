@@ -9,8 +9,8 @@ use std::{
 
 use qcf_consensus::leaders::{LeaderSchedule, Penalties};
 use qcf_protocol::{
-    Block, Body, Config, Digest, Header, LogId, Network, Record, RecordGroup, Submission,
-    VerifyError,
+    Block, Body, Config, Digest, Header, LogId, Network, Record, RecordGroup, ServerIndex,
+    Submission, VerifyError,
     archive::is_archive,
     constants::{HEADER_VERSION, MAX_BLOCK_GROUP_COUNT, MAX_BLOCK_RECORD_COUNT},
     error::{Field, require, require_digest, require_increase, require_range},
@@ -76,6 +76,7 @@ pub struct Executor<'a> {
     proof_contexts: Vec<ProofContext>,
     transactions_size: usize,
     revocation_count: u32,
+    share_reporters: BTreeSet<(ServerIndex, u64)>,
     keys: HashMap<IndexKey, u64>,
     changed_logs: BTreeSet<LogId>,
 }
@@ -227,6 +228,7 @@ impl<'a> Executor<'a> {
         if config.parameters.has_server_mixing {
             ledger.control.mixing.get_or_insert_default().advance_time(
                 network,
+                version,
                 time_ms,
                 parent.digest,
             );
@@ -243,6 +245,7 @@ impl<'a> Executor<'a> {
             proof_contexts: Vec::new(),
             transactions_size: 0,
             revocation_count: 0,
+            share_reporters: BTreeSet::new(),
             keys: HashMap::new(),
             changed_logs: BTreeSet::new(),
         })
@@ -395,8 +398,8 @@ impl<'a> Executor<'a> {
         require_range(Field::NonceRootCount, body.nonce_roots.len(), 0..=server_count)?;
         let mut next_config = None;
         if let Some(change) = &body.change {
-            self.check_change(change)?;
             let config = change.apply(self.network, self.ledger.time_ms)?;
+            self.check_change(change)?;
             if let Some(mixing) = &mut self.ledger.control.mixing {
                 mixing.apply_change(change, self.ledger.time_ms);
             }

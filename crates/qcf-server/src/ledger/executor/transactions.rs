@@ -7,8 +7,8 @@ use qcf_protocol::{
     error::{Field, require, require_range},
     mixing::{
         EnvelopeSubmission, MAX_BLOCK_TRANSACTION_COUNT, MAX_BLOCK_TRANSACTIONS_SIZE,
-        ManifestEntry, ManifestPart, ManifestSalt, MixingError, SliceResult, StoredEnvelope,
-        TableKind, Transaction, get_manifest_log,
+        ManifestEntry, ManifestPart, ManifestSalt, MixingError, SliceResult, Statement,
+        StoredEnvelope, TableKind, Transaction, get_manifest_log,
     },
     registration::{MAX_BLOCK_REVOCATION_COUNT, RevocationError},
 };
@@ -41,6 +41,11 @@ impl Executor<'_> {
                 self.append_slice(&certificate.result, find_position)
             }
             Transaction::Statement(signed) => {
+                // A faulty leader could otherwise fill its block with alternating reports.
+                if let Statement::Shares(report) = &signed.statement {
+                    let is_new = self.share_reporters.insert((signed.server, report.share_number));
+                    require(is_new, MixingError::RepeatedServer { index: signed.server })?;
+                }
                 self.get_mixing_mut().add_statement(network, time_ms, signed)
             }
             Transaction::Handover(change) => self.get_mixing_mut().add_handover(change),
@@ -65,13 +70,14 @@ impl Executor<'_> {
     }
 
     /// Checks that `change` keeps the layout of every stored period, and that its roster has shares of
-    /// the master key and of every mixing key in use.
+    /// the master key and of every mixing key in use. Its parameters must be valid.
     pub fn check_change(&self, change: &Change) -> Result<(), Invalid> {
         // A change's own rules cover only the scheduled periods.
         let is_changed = |&period: &u32| change.proposal.changes_layout(self.network, period);
         if let Some(period) = self.ledger.list_periods().find(is_changed) {
             return Err(ChangeError::PeriodStarted { period }.into());
         }
+        self.ledger.check_roster_rules(self.network, change)?;
         self.ledger.get_reshares().check_handover(change)?;
         let key_count = (self.ledger.get_mixing().zip(change.handover.as_ref()))
             .map_or(0, |(mixing, handover)| mixing.keys.count_missing_reshares(&handover.roster));

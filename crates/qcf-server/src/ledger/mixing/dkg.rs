@@ -8,7 +8,7 @@ use qcf_mixnet::{Complaint, Dealing, DkgContext, KeySet, MixnetError, ReceiverKe
 use qcf_protocol::{
     Digest, Network, ServerIndex, Signers,
     mixing::{DkgStep, get_threshold},
-    roster::get_quorum,
+    roster::{get_fault_limit, get_quorum},
 };
 
 use super::Hashed;
@@ -29,7 +29,9 @@ pub struct Dkg {
     /// `None` if it creates a new key.
     pub source: Option<ReshareSource>,
     /// Of the receivers' roster.
-    server_count: u16,
+    server_count: u8,
+    /// 0 unless the threshold exceeds f + 1 of that roster.
+    raised_threshold: u8,
     /// When it began, began to take dealings, or last changed its dealings.
     progress_ms: u64,
     /// Fixed once `is_dealing`.
@@ -77,7 +79,8 @@ impl Dkg {
         Self {
             number,
             source,
-            server_count: server_count as u16,
+            server_count: server_count as u8,
+            raised_threshold: 0,
             progress_ms: time_ms,
             receivers: BTreeMap::new(),
             is_dealing: false,
@@ -85,6 +88,16 @@ impl Dkg {
             excluded_dealers: Signers::default(),
             readiness: BTreeMap::new(),
             key: None,
+        }
+    }
+
+    /// Keeps the threshold of a reshare above the fault limit of the current roster, which still applies if the
+    /// change to a smaller one is withdrawn.
+    pub(super) fn keep_fault_limit(&mut self) {
+        let threshold =
+            self.source.as_ref().map_or(0, |it| get_threshold(it.public.server_count.into()));
+        if threshold > self.get_threshold() {
+            self.raised_threshold = threshold as u8;
         }
     }
 
@@ -107,7 +120,7 @@ impl Dkg {
 
     /// Returns the number of the resulting shares that decrypt.
     pub fn get_threshold(&self) -> usize {
-        get_threshold(self.server_count.into())
+        get_threshold(self.server_count.into()).max(self.raised_threshold.into())
     }
 
     pub fn create_context(&self, network: &Network) -> DkgContext {
@@ -115,13 +128,14 @@ impl Dkg {
             network_id: *network.get_id(),
             number: self.number,
             threshold: self.get_threshold() as u16,
-            server_count: self.server_count,
+            server_count: self.server_count.into(),
         }
     }
 
     /// Fails unless `is_dealing`.
     pub fn create_protocol(&self, network: &Network) -> Result<qcf_mixnet::Dkg, MixnetError> {
-        let receivers = (0..self.server_count).map(|server| self.receivers.get(&server).copied());
+        let receivers =
+            (0..self.server_count.into()).map(|server| self.receivers.get(&server).copied());
         let protocol = qcf_mixnet::Dkg::new(self.create_context(network), receivers.collect())?;
         Ok(match &self.source {
             Some(source) => protocol.with_source(KeySet::clone(&source.public)),
@@ -148,9 +162,10 @@ impl Dkg {
         let complaint_count = self.excluded_dealers.get_count() as u32;
         let wait_ms = grace_ms.unbounded_shr(complaint_count).max(MIN_GRACE_MS);
         let has_waited = time_ms >= self.progress_ms + wait_ms;
-        let is_enough = |count, max_count| {
-            count == max_count || (has_waited && count >= get_quorum(server_count))
-        };
+        // The honest holders must reach the threshold, which any quorum ensures unless that is raised.
+        let min_count =
+            get_quorum(server_count).max(self.get_threshold() + get_fault_limit(server_count));
+        let is_enough = |count, max_count| count >= min_count && (count == max_count || has_waited);
         let timeout_ms = (TIMEOUT_GRACE_COUNT * grace_ms) << failure_count.min(MAX_DOUBLING_COUNT);
         if !self.is_dealing && is_enough(self.receivers.len(), server_count) {
             (self.is_dealing, self.progress_ms) = (true, time_ms);
@@ -194,6 +209,7 @@ impl Dkg {
             number,
             source,
             server_count,
+            raised_threshold,
             progress_ms,
             receivers,
             is_dealing,
@@ -208,7 +224,7 @@ impl Dkg {
         let fields = (
             number,
             source,
-            server_count,
+            [server_count, raised_threshold],
             progress_ms,
             receivers,
             is_dealing,
@@ -246,6 +262,26 @@ mod tests {
             dkg.apply_step(server, &step, 0);
         }
         assert_eq!(dkg.list_holders(), Signers::from_iter(13..27));
+    }
+
+    #[test]
+    fn a_reshare_to_a_smaller_roster_keeps_the_threshold_and_waits_for_enough_honest_holders() {
+        let receiver: ReceiverKey = borsh::from_slice(&[0; 96]).unwrap();
+        for (server_count, threshold, min_count) in
+            [(43, 15, 29), (40, 14, 27), (38, 14, 26), (37, 14, 26), (20, 14, 20)]
+        {
+            let public = Hashed::new(KeySet { server_count: 40, commitments: Vec::new() });
+            let source = ReshareSource { key_number: 0, share_number: 0, public };
+            let mut dkg = Dkg::new(1, Some(source), server_count, 0);
+            dkg.keep_fault_limit();
+            assert_eq!(dkg.get_threshold(), threshold);
+            for server in 0..min_count {
+                assert!(!dkg.is_dealing, "{server} of {server_count} receivers");
+                dkg.apply_step(server, &DkgStep::Receiver(receiver), 0);
+                dkg.advance_time(MIN_GRACE_MS, MIN_GRACE_MS, 0);
+            }
+            assert!(dkg.is_dealing, "{server_count} servers");
+        }
     }
 
     /// Servers 0 to 12 are faulty: they are never ready, and complain in the last second of each wait.

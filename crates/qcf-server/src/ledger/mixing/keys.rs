@@ -8,6 +8,7 @@ use qcf_mixnet::{EncryptionKey, KeySet};
 use qcf_protocol::{
     Digest, Network, Parameters, Roster, ServerIndex, Signers,
     change::readiness::READINESS_LIFETIME_MS,
+    mixing::{MixingError, ShareReport},
 };
 
 use super::{
@@ -24,6 +25,8 @@ const HANDOVER_RETENTION_MS: u64 = 2 * READINESS_LIFETIME_MS;
 const MIN_HANDOVER_EXTENSION_MS: u64 = READINESS_LIFETIME_MS / 6;
 /// The grace periods between the starts of two repairs of one key. Any server can request a repair.
 const REPAIR_GRACE_COUNT: u64 = 4;
+/// A faulty leader can post an outdated report again for this long, after which its server corrects it for good.
+const SHARE_REPORT_LIFETIME_MS: u64 = 30_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Keys {
@@ -46,7 +49,7 @@ pub struct MixingKey {
     pub activation_ms: u64,
     /// The number of the DKG that dealt the current shares, which names their files.
     pub share_number: u64,
-    /// The servers that have synced their shares, and have not reported them missing.
+    /// The servers that have synced their shares, and whose last report, if any, says that they have them.
     pub holders: Signers,
     pub public: Hashed<KeySet>,
     /// The constant terms of `public`.
@@ -166,16 +169,35 @@ impl Keys {
         })
     }
 
-    /// Returns whether a block takes the report of `server` that it lacks the shares `share_number`.
-    pub fn takes_missing_shares(&self, server: ServerIndex, share_number: u64) -> bool {
-        let key = self.active.iter().find(|key| key.share_number == share_number);
-        key.is_some_and(|key| key.holders.contains(server) || !key.is_repair_requested)
+    /// Checks that `report` of `server` is recent at `time_ms`, and changes the state.
+    pub fn check_share_report(
+        &self,
+        server: ServerIndex,
+        report: &ShareReport,
+        time_ms: u64,
+    ) -> Result<(), MixingError> {
+        let is_new = |key: &MixingKey| match report.has_shares {
+            true => !key.holders.contains(server),
+            false => key.holders.contains(server) || !key.is_repair_requested,
+        };
+        let key = self.active.iter().find(|key| key.share_number == report.share_number);
+        let is_recent = time_ms.abs_diff(report.time_ms) <= SHARE_REPORT_LIFETIME_MS;
+        match is_recent && key.is_some_and(is_new) {
+            true => Ok(()),
+            false => Err(MixingError::WrongKeyStep { number: report.share_number }),
+        }
     }
 
-    pub(super) fn record_missing_shares(&mut self, server: ServerIndex, share_number: u64) {
+    pub(super) fn record_shares(
+        &mut self,
+        server: ServerIndex,
+        share_number: u64,
+        has_shares: bool,
+    ) {
         for key in self.active.iter_mut().filter(|key| key.share_number == share_number) {
-            key.holders = key.holders.iter().filter(|holder| *holder != server).collect();
-            key.is_repair_requested = true;
+            let others = key.holders.iter().filter(|holder| *holder != server);
+            key.holders = others.chain(has_shares.then_some(server)).collect();
+            key.is_repair_requested |= !has_shares;
         }
     }
 
@@ -206,6 +228,7 @@ impl Keys {
     pub(super) fn advance_time(
         &mut self,
         network: &Network,
+        header_version: u8,
         time_ms: u64,
         open_slots: &Range<u64>,
     ) {
@@ -230,6 +253,9 @@ impl Keys {
         }
         if self.dkg.is_none() {
             self.dkg = self.create_next_dkg(&config.roster, time_ms, grace_ms);
+            if let Some(dkg) = self.dkg.as_mut().filter(|_| header_version > 1) {
+                dkg.keep_fault_limit();
+            }
             self.next_number += u64::from(self.dkg.is_some());
         }
     }

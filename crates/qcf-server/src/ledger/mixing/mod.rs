@@ -60,7 +60,13 @@ struct LateAppend {
 
 impl MixingState {
     /// Applies the rules that depend only on the time of a new block.
-    pub(super) fn advance_time(&mut self, network: &Network, time_ms: u64, parent_digest: Digest) {
+    pub(super) fn advance_time(
+        &mut self,
+        network: &Network,
+        header_version: u8,
+        time_ms: u64,
+        parent_digest: Digest,
+    ) {
         let number = (time_ms / BEACON_INTERVAL_MS) as u32;
         if self.beacons.last().is_none_or(|beacon| beacon.number != number) {
             self.beacons.push(WorkBeacon { number, digest: parent_digest });
@@ -81,7 +87,7 @@ impl MixingState {
         self.remove_abandoned_batches();
         let batch_key_numbers = self.batches.values().map(|batch| batch.key_number).collect();
         self.keys.remove_unused(self.current_slot, &batch_key_numbers);
-        self.keys.advance_time(network, time_ms, &open_slots);
+        self.keys.advance_time(network, header_version, time_ms, &open_slots);
         let decrypting = self.find_decryptable_batch(network, time_ms);
         let mut decrypting = decrypting.and_then(|id| self.batches.get_mut(&id));
         let is_stuck =

@@ -5,7 +5,8 @@ use qcf_protocol::{
     error::{Field, require, require_distinct, require_equal, require_range},
     mixing::{
         BatchId, DkgStep, EnvelopeSubmission, HopCertificate, HopId, MAX_SUBMISSION_ENVELOPE_COUNT,
-        MixingError, MixingSlot, SignedStatement, SliceResult, SlotKey, Statement, Transaction,
+        MixingError, MixingSlot, ShareReport, SignedStatement, SliceResult, SlotKey, Statement,
+        Transaction,
     },
 };
 
@@ -49,8 +50,13 @@ impl MixingState {
                     }
                     Statement::OutputLost(hop) => self.check_loss_report(*server, hop),
                     &Statement::SharesMissing { share_number: number } => {
-                        let is_new = self.keys.takes_missing_shares(*server, number);
-                        require(is_new, MixingError::WrongKeyStep { number })?;
+                        let report =
+                            ShareReport { share_number: number, has_shares: false, time_ms };
+                        self.keys.check_share_report(*server, &report, time_ms)?;
+                        Ok(ProofContext::Roster)
+                    }
+                    Statement::Shares(report) => {
+                        self.keys.check_share_report(*server, report, time_ms)?;
                         Ok(ProofContext::Roster)
                     }
                 }
@@ -132,7 +138,10 @@ impl MixingState {
                 dkg.apply_step(signed.server, step, time_ms);
             }
             Statement::SharesMissing { share_number } => {
-                self.keys.record_missing_shares(signed.server, *share_number)
+                self.keys.record_shares(signed.server, *share_number, false)
+            }
+            Statement::Shares(report) => {
+                self.keys.record_shares(signed.server, report.share_number, report.has_shares)
             }
             Statement::OutputLost(hop) => {
                 let batch = self.get_batch_mut(hop.batch);

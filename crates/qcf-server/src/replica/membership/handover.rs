@@ -11,8 +11,10 @@ use qcf_ceremony::PendingHandover;
 use qcf_consensus::PeerKey;
 use qcf_crypto::ed25519::SigningKey;
 use qcf_protocol::{
-    Change, Descriptor, Digest, Nonce,
-    change::readiness::{MemberState, Readiness, ReadinessMap, ReadinessSubject},
+    Change, Descriptor, Digest, Nonce, Roster,
+    change::readiness::{
+        MemberState, Readiness, ReadinessMap, ReadinessSubject, find_signer_index,
+    },
 };
 
 use super::epoch::Epoch;
@@ -30,7 +32,9 @@ pub struct HandoverTracker {
     /// The servers of the ledger's pending reshare, which may not have finished.
     proposed_members: Vec<Descriptor>,
     pending: Option<PendingHandover>,
-    /// The latest statement of each member of the pending roster. Whoever submits the change
+    /// The roster that `pending` would end.
+    current: Option<Roster>,
+    /// The latest statement of each member of either roster. Whoever submits the change
     /// verifies them, so a member's message costs this server no signature check.
     statements: ReadinessMap,
     /// When each other member's latest statement arrived.
@@ -66,6 +70,7 @@ impl HandoverTracker {
             run_nonce,
             proposed_members,
             pending: None,
+            current: None,
             statements,
             arrival_times_ms,
             next_refresh_ms: Some(0),
@@ -90,6 +95,7 @@ impl HandoverTracker {
         if pending == self.pending {
             return false;
         }
+        self.current = pending.as_ref().map(|_| epoch.network.get_config().roster.clone());
         self.pending = pending;
         self.statements.clear();
         self.arrival_times_ms.clear();
@@ -113,7 +119,7 @@ impl HandoverTracker {
         self.statements.clear();
     }
 
-    /// Returns the members of the pending roster, this server included.
+    /// Returns the members of the pending roster, which includes this server unless it departs.
     pub fn list_members(&self) -> impl Iterator<Item = &Descriptor> {
         let members = self.pending.iter().flat_map(|pending| &pending.roster.members);
         members.map(|member| &member.descriptor)
@@ -141,15 +147,17 @@ impl HandoverTracker {
         Some(Report { recipients, proposal_digest, readiness })
     }
 
-    /// Replaces the statement of `sender`, if that is a member of the pending roster.
+    /// Replaces the statement of `sender`, if that is a member of either roster.
     pub fn record_statement(
         &mut self,
         sender: &PeerKey,
         proposal_digest: &Digest,
         readiness: Readiness,
     ) {
-        let pending = self.get_pending(proposal_digest);
-        if let Some(index) = pending.and_then(|pending| pending.roster.find_index(sender)) {
+        if let Some((pending, current)) =
+            self.get_pending(proposal_digest).zip(self.current.as_ref())
+            && let Some(index) = find_signer_index(current, &pending.roster, sender)
+        {
             self.statements.insert(index, readiness);
         }
     }
@@ -277,16 +285,18 @@ mod tests {
     }
 
     #[test]
-    fn keeps_one_statement_for_each_member_of_the_pending_roster() {
+    fn keeps_one_statement_for_each_member_of_either_roster() {
         let mut fixture = Fixture::new();
         fixture.refresh_pending(Some(1));
         let readiness = fixture.create_report(CAUGHT_UP).unwrap().readiness;
         let get_key = |index: usize| fixture.next.servers[index].identity_key.get_public_key();
         let tracker = &mut fixture.tracker;
-        tracker.record_statement(&fixture.epoch.list_peer_keys()[0], &DIGEST, readiness);
+        let stranger = TestNetwork::new(4, 1, 3).servers[0].identity_key.get_public_key();
+        tracker.record_statement(&stranger, &DIGEST, readiness);
+        tracker.record_statement(&fixture.epoch.list_peer_keys()[1], &DIGEST, readiness);
         tracker.record_statement(&get_key(2), &Digest([2; 32]), readiness);
         (0..2).for_each(|_| tracker.record_statement(&get_key(3), &DIGEST, readiness));
-        assert!(tracker.list_statements(&DIGEST).into_keys().eq([0, 3]));
+        assert!(tracker.list_statements(&DIGEST).into_keys().eq([0, 3, 4 + 1]));
         assert!(tracker.list_statements(&Digest([2; 32])).is_empty());
     }
 

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use qcf_ceremony::PendingHandover;
 use qcf_consensus::{Channel, PeerKey, PeerSender, Runtime};
 use qcf_crypto::ed25519::SigningKey;
-use qcf_protocol::{Config, Descriptor, Network, roster::get_quorum};
+use qcf_protocol::{Config, Descriptor, Network, Roster, roster::get_quorum};
 
 use super::{
     Completion, KeySource, Mode, Replica,
@@ -22,7 +22,7 @@ use super::{
     recovery::transfer::MAX_FETCHED_BLOCK_COUNT,
     storage::disk::spawn_blocking_task,
 };
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, reshare::PendingReshare};
 use handover::{CopyConditions, Report};
 use resharer::Resharer;
 
@@ -202,6 +202,16 @@ fn load_handover(
         && !keys.is_abandoned(&terms.proposal_digest)?
     {
         refresh.proposed_members = reshare.list_descriptors();
+        if let (None, PendingReshare::Finished(result)) = (&refresh.pending, reshare) {
+            let identity = keys.load_identity()?;
+            let is_listed =
+                |roster: &Roster| roster.find_index(&identity.get_public_key()).is_some();
+            // A departing server has no keys of the pending roster, and its statement is only its consent.
+            if is_listed(&config.roster) && !is_listed(&result.roster) {
+                let pending = PendingHandover { terms, roster: result.roster.clone() };
+                refresh.pending = Some((pending, identity));
+            }
+        }
     }
     Ok(refresh)
 }

@@ -58,7 +58,7 @@ pub async fn run_dkgs<E: Runtime>(environment: Arc<Environment<E>>) -> anyhow::R
         let Some(tip) = environment.replica.get_tip() else { continue };
         let Some(keys) = tip.ledger.get_mixing().map(|mixing| &mixing.keys) else { continue };
         share_files.erase_unused(&environment, keys).await?;
-        share_files.report_missing(&environment, &tip, keys).await?;
+        share_files.report_changes(&environment, &tip, keys).await?;
         // A member of a pending roster serves no client, so it cannot know that its tip is current.
         let is_guest = tip.membership.is_none()
             && keys.find_receiver_roster().is_some()

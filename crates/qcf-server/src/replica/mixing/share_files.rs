@@ -1,11 +1,14 @@
 //! Keeps this server's files of key shares in line with the ledger: erases those that are no longer
-//! used, and reports those that are missing, so that a repair deals them again.
+//! used, reports those that are missing, so that a repair deals them again, and those that have returned.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
+};
 
 use qcf_consensus::Runtime;
 use qcf_mixnet::{DecodedKeySet, KeyShares};
-use qcf_protocol::mixing::Statement;
+use qcf_protocol::mixing::{ShareReport, Statement};
 
 use super::{Environment, environment::RESUBMISSION_INTERVAL};
 use crate::{
@@ -14,16 +17,23 @@ use crate::{
 };
 
 /// Between two reads of a file that was valid.
-const CHECK_INTERVAL: RoundTrips = RoundTrips(600.0);
+const VALID_INTERVAL: RoundTrips = RoundTrips(600.0);
+/// The same for a file that was missing, unreadable or invalid.
+const MISSING_INTERVAL: RoundTrips = RoundTrips(50.0);
 
 #[derive(Default)]
 pub struct ShareFiles {
     /// [`Keys::list_numbers`] and [`Keys::next_number`] at the last successful erasure.
     kept_numbers: Option<(BTreeSet<u64>, u64)>,
-    /// The files that were valid when they were read, which counts until `expiry_ms`.
-    valid_numbers: BTreeSet<u64>,
-    expiry_ms: u64,
+    /// By the number of the file.
+    checks: BTreeMap<u64, FileCheck>,
     next_report_ms: u64,
+}
+
+/// The result of the last read of a file.
+struct FileCheck {
+    has_shares: bool,
+    expiry_ms: u64,
 }
 
 impl ShareFiles {
@@ -49,7 +59,7 @@ impl ShareFiles {
         Ok(())
     }
 
-    pub async fn report_missing<E: Runtime>(
+    pub async fn report_changes<E: Runtime>(
         &mut self,
         environment: &Environment<E>,
         tip: &Tip,
@@ -61,23 +71,34 @@ impl ShareFiles {
             return Ok(());
         };
         self.next_report_ms = now_ms + environment.convert_to_ms(RESUBMISSION_INTERVAL);
-        if now_ms >= self.expiry_ms {
-            self.valid_numbers.clear();
-            self.expiry_ms = now_ms + environment.convert_to_ms(CHECK_INTERVAL);
-        }
+        self.checks.retain(|_, check| now_ms < check.expiry_ms);
         for key in keys.list_keys() {
-            let share_number = key.share_number;
-            if self.valid_numbers.contains(&share_number)
-                || !keys.takes_missing_shares(*own_index, share_number)
-            {
+            let (share_number, time_ms) = (key.share_number, tip.ledger.time_ms);
+            let has_shares = match self.checks.entry(share_number) {
+                Entry::Occupied(entry) => entry.get().has_shares,
+                Entry::Vacant(entry) => {
+                    let shares = load_valid_shares(environment, share_number, key.public.decode()?);
+                    let has_shares = shares.await?.is_some();
+                    let interval = if has_shares { VALID_INTERVAL } else { MISSING_INTERVAL };
+                    let expiry_ms = now_ms + environment.convert_to_ms(interval);
+                    entry.insert(FileCheck { has_shares, expiry_ms }).has_shares
+                }
+            };
+            let report = ShareReport { share_number, has_shares, time_ms };
+            if keys.check_share_report(*own_index, &report, time_ms).is_err() {
                 continue;
             }
-            if load_valid_shares(environment, share_number, key.public.decode()?).await?.is_some() {
-                self.valid_numbers.insert(share_number);
-                continue;
+            match has_shares {
+                true => tracing::info!(
+                    number = key.number,
+                    "reporting the shares of a mixing key as present"
+                ),
+                false => tracing::warn!(
+                    number = key.number,
+                    "no shares of a mixing key; requesting a repair"
+                ),
             }
-            tracing::warn!(number = key.number, "no shares of a mixing key; requesting a repair");
-            let report = Statement::SharesMissing { share_number };
+            let report = Statement::Shares(report);
             let report = report.sign(&tip.network, *own_index, &roster_keys.signing_key);
             environment.submit_transaction(Arc::new(report)).await?;
         }

@@ -47,6 +47,7 @@ pub struct Step<E: Runtime> {
     pub encoded_key_set: Hashed<KeySet>,
     pub key_holders: Signers,
     pub share_number: u64,
+    /// The attesters of a hop, or the shares of a slice. A key of a larger roster keeps its threshold.
     pub threshold: usize,
     /// That of the first turns.
     pub timeout_ms: u64,
@@ -101,7 +102,10 @@ impl<E: Runtime> Step<E> {
             encoded_key_set: key.public.clone(),
             key_holders: key.holders,
             share_number: key.share_number,
-            threshold: get_threshold(server_count),
+            threshold: match batch.is_shuffled(&tip.network) {
+                true => key.public.commitments.len(),
+                false => get_threshold(server_count),
+            },
             timeout_ms,
             slices: orders.iter().map(|_| OnceCell::new()).collect(),
             orders,

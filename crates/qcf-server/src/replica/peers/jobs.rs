@@ -180,7 +180,12 @@ fn verify_records(
 fn verify_change(bytes: &[u8], network: &Network) -> Result<Checked, Violation> {
     let change = decode_pending(bytes)?.change;
     match change.filter(|change| change.proposal.epoch == network.get_config().epoch + 1) {
-        Some(change) if change.verify(network).is_ok() => Ok(Checked::Change(change)),
+        Some(change)
+            if change.check_roster_rules(&network.get_config().roster).is_ok()
+                && change.verify(network).is_ok() =>
+        {
+            Ok(Checked::Change(change))
+        }
         Some(_) => Err(Violation::ForgedChange),
         None => Ok(Checked::Nothing),
     }

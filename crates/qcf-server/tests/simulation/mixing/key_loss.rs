@@ -1,7 +1,14 @@
 //! Servers lose their shares of a key, or fail during its generation.
 
-use qcf_protocol::{Change, Rejection, mixing::BatchId, record::compute_record_id};
-use qcf_server::replica::messages::{JobRequest, Query, RecoveryMessage, decode_message};
+use qcf_protocol::{
+    Change, Rejection,
+    mixing::{BatchId, ShareReport, Statement},
+    record::compute_record_id,
+};
+use qcf_server::{
+    Executor,
+    replica::messages::{JobRequest, Query, RecoveryMessage, decode_message},
+};
 use qcf_store::fault_injection::PowerLoss;
 use qcf_testing::{
     cluster::{Cluster, Setup},
@@ -98,6 +105,48 @@ fn a_repair_that_applies_between_two_shuffled_batches_stalls_neither() {
         cluster.peers.lock().conditions.filter = None;
         cluster.wait_for_deliveries(120_000).await;
         assert_eq!(cluster.get_mixing_state().keys.list_keys()[0].share_number, 1);
+    });
+}
+
+#[test]
+fn servers_whose_shares_return_count_as_holders_again_and_no_old_report_removes_them() {
+    Setup::for_mixing(4).run(async |cluster| {
+        send_into_last_slot(cluster).await;
+        let files = [0, 1, 2].map(|it| cluster.servers[it].disk.keys.lock().mixing_shares.clone());
+        let count_holders =
+            |it: &Cluster| it.get_mixing_state().keys.find_key(0).unwrap().holders.get_count();
+        let time_ms = cluster.get_true_time_ms();
+        lose_shares(cluster, &[0, 1, 2]).await;
+        cluster.wait_until("one holder is left", 10_000, |it| count_holders(it) == 1).await;
+        for (server, files) in files.into_iter().enumerate() {
+            cluster.servers[server].disk.keys.lock().mixing_shares.extend(files);
+        }
+        cluster.wait_until("all count again", 10_000, |it| count_holders(it) == 4).await;
+        cluster.start_sends(1).await;
+        cluster.wait_for_acceptances(3000).await;
+
+        step_clocks(cluster, 31_000);
+        cluster.run_for(1000).await;
+        let tip = cluster.get_replica(3).unwrap().get_tip().unwrap();
+        let ledger = tip.get_ledger();
+        let share_number = cluster.get_mixing_state().keys.find_key(0).unwrap().share_number;
+        let create_report = |has_shares, time_ms| {
+            Statement::Shares(ShareReport { share_number, has_shares, time_ms })
+        };
+        let mut executor =
+            Executor::new(&tip.network, ledger, ledger.view + 1, ledger.time_ms + 1).unwrap();
+        for (statement, is_valid) in [
+            (create_report(false, time_ms), false),
+            (Statement::SharesMissing { share_number }, false),
+            (create_report(false, ledger.time_ms), true),
+            (create_report(true, ledger.time_ms), false),
+        ] {
+            let transaction = statement.sign(&tip.network, 0, &cluster.keys.servers[0].signing_key);
+            let result = executor.add_transaction(&transaction, [0; _], |_, _| None);
+            assert_eq!(result.is_ok(), is_valid, "{transaction:?}");
+        }
+        step_clocks(cluster, 125_000);
+        cluster.wait_for_deliveries(90_000).await;
     });
 }
 

@@ -252,9 +252,7 @@ fn a_server_that_missed_its_removal_erases_its_shares_and_drops_its_keys_when_it
     }
 }
 
-/// An expected failure: see journal/bugs/open/mixing/reshare-7.md.
 #[test]
-#[should_panic(expected = "f servers of the current roster can decrypt")]
 fn a_withdrawn_change_to_a_smaller_roster_lowers_no_threshold() {
     Setup::for_mixing(7).run(async |cluster| {
         send_into_last_slot(cluster).await;

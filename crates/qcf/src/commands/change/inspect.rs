@@ -52,8 +52,7 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
             (current.roster.get_fault_limit(), get_fault_limit(servers.len()));
         if new_limit < old_limit {
             lines.push(format!(
-                "The number of servers that may be faulty falls from {old_limit} to {new_limit}. For the \
-                 keys in use it does so during the submission, even if the change then does not apply."
+                "The number of servers that may be faulty falls from {old_limit} to {new_limit}."
             ));
         }
     }
