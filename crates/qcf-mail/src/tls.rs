@@ -207,7 +207,8 @@ mod tests {
         let store = create_root_store(&[], true);
         assert!(store.len() > 50, "{}", store.len());
         assert!(store.roots.iter().any(|root| root.name_constraints.is_some()));
-        assert!(create_root_store(&[CertificateDer::from_slice(b"system")], true).is_empty());
+        let system_root = rcgen::generate_simple_self_signed(["system.example".into()]).unwrap();
+        assert_eq!(create_root_store(&[system_root.cert.into()], true).len(), 1);
         assert!(create_root_store(&[], false).is_empty());
     }
 }

@@ -24,7 +24,7 @@ const MANUAL: &str = include_str!("../../../../docs/transport.md");
 const SITE_SETTINGS: &str =
     "proxy_intercept_errors on; error_page 400 404 409 413 429 502 503 =200 /;
     gzip on; gzip_types *; add_header Set-Cookie visitor=1; keepalive_requests 120;
-    location / { return 200 News; }";
+    if ($http_x_maintenance) { return 503; } location / { return 200 News; }";
 
 struct Site {
     cluster: Cluster,
@@ -56,7 +56,7 @@ async fn start_site(listen_options: &str, location: Option<&str>) -> Site {
         "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {{}}
         http {{ access_log access.log; {}
             server {{ listen {address} ssl {listen_options}; ssl_certificate {chain:?};
-                ssl_certificate_key {key:?}; {SITE_SETTINGS} {location} }} }}",
+                ssl_certificate_key {key:?}; {location} {SITE_SETTINGS} }} }}",
         temporary_paths.concat(),
     );
     let directory = chain.parent().unwrap();
@@ -135,7 +135,7 @@ async fn nginx_carries_streams_unbuffered_with_statuses_and_cancellations() {
 }
 
 #[tokio::test]
-async fn site_logs_no_request_that_fails_while_its_relay_is_down() {
+async fn site_logs_no_request_that_fails_or_meets_a_rule_of_its_own() {
     let mut site = start_site("http2", None).await;
     let cluster = &mut site.cluster;
     let (transport, context) =
@@ -143,7 +143,8 @@ async fn site_logs_no_request_that_fails_while_its_relay_is_down() {
     transport.connect(&context).await.unwrap();
     cluster.relays[0].kill();
     read_records(&transport, &cluster.get_server(0), &context, 1).await.unwrap_err();
-    // One process handles both requests, so it has logged the first before it answers this one.
+    run_curl(cluster, &["--header", "x-maintenance: 1"]).await;
+    // One process handles all requests, so it has logged the others before it answers this one.
     run_curl(cluster, &[]).await;
     let log = fs::read_to_string(cluster.relay_configs[0].key_file.with_file_name("access.log"));
     assert_eq!(log.unwrap(), "");

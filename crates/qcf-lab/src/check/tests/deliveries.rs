@@ -2,7 +2,7 @@
 
 use qcf_protocol::{
     Parameters, Schedule, SlotSettings,
-    mixing::{ManifestEntry, ManifestSalt},
+    mixing::{Fingerprint, ManifestEntry, ManifestSalt},
     record::compute_record_id,
     testing::{START_MS, TestNetwork},
 };
@@ -126,7 +126,10 @@ fn manifest_that_differs_from_the_logs_violates_p10() {
     let repeat = |batch: BatchEntry| vec![BatchEntry { index: 1, ..batch.clone() }, batch];
     expect_violation("two batches list position 0", |_| {}, repeat);
     let alter = |mut batch: BatchEntry| {
-        batch.manifest.0[2].fingerprint = batch.manifest.0[1].fingerprint;
+        let Fingerprint::Salted(_, bytes) = &mut batch.manifest.0[2].fingerprint else {
+            unreachable!()
+        };
+        bytes[0] ^= 1;
         vec![batch]
     };
     expect_violation("lists another record", |_| {}, alter);
