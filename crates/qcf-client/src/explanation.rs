@@ -43,10 +43,13 @@ const ACCEPTED_WITHOUT_RECEIPT_TEXT: &str = "The servers accepted it, so you are
     no receipt for it. Do not send it again.";
 const INCOMPLETE_TEXT: &str = "Too many servers lost their keys, so the operators gave up a part of this \
     note. The recipient gets only the rest, and may be unable to answer it. Send the note again.";
+const KEY_ABANDONED_TEXT: &str = "Too many servers lost their keys, so the operators gave up the notes that \
+    were not delivered yet. This note may be one of them. You can send it again, and it may then arrive twice. \
+    Or collect its receipt to find out, which shows someone who watches your connection that you have written.";
 /// For a draft of which [`Profile::has_saved_copy`] is true.
 pub const SAVED_COPY_TEXT: &str = "Another send of this note to this recipient is saved, so sending it again \
     would deliver it twice.";
-const MISSING_BACKUP_TEXT: &str = "The note may arrive, but the network has not confirmed the backup \
+const MISSING_BACKUP_TEXT: &str = "The servers have accepted the note, but not the backup \
     from which your codename restores it. Stay online while it is being sent. If the send has ended, \
     back up your requests again. Do not send the note again.";
 
@@ -56,11 +59,12 @@ pub fn get_status_name(status: &SendStatus, backup_status: Option<BackupStatus>)
     match status {
         SendStatus::Accepted(_) if status.is_accepted_with(backup_status) => "Accepted",
         SendStatus::AcceptedWithoutReceipt => "Accepted",
-        SendStatus::Uploading(..) | SendStatus::Accepted(_) => "Unconfirmed",
+        SendStatus::Accepted(_) => "Accepted without backup",
+        SendStatus::Uploading(..) => "Unconfirmed",
         SendStatus::Saved(_) => "Saved",
         SendStatus::Refused => "Refused",
         SendStatus::Incomplete => "Incomplete",
-        SendStatus::Unresolvable | SendStatus::Unknown => "Unknown",
+        SendStatus::Unresolvable | SendStatus::Unknown | SendStatus::KeyAbandoned(_) => "Unknown",
     }
 }
 
@@ -80,6 +84,7 @@ pub fn describe_status(
         SendStatus::Saved(_) => describe_saved(backup_status, network),
         SendStatus::Refused => REFUSED_TEXT.into(),
         SendStatus::Incomplete => INCOMPLETE_TEXT.into(),
+        SendStatus::KeyAbandoned(_) => KEY_ABANDONED_TEXT.into(),
         SendStatus::Unresolvable => format!("{NO_RECEIPT_TEXT} {}", describe_search(network)),
         SendStatus::Unknown => {
             format!("An earlier release sent it and got no receipt. {}", describe_search(network))
@@ -114,7 +119,7 @@ pub fn describe_entry(
     if entry.status != SendStatus::Refused && entry.get_log().period < first_period {
         return Ok(PERIOD_DELETED_TEXT.into());
     }
-    if profile.is_queued_send(&id)? {
+    if profile.is_queued_send(&id)? && !matches!(entry.status, SendStatus::KeyAbandoned(_)) {
         let is_accepted = entry.status.is_accepted();
         return Ok(if is_accepted { QUEUED_ACCEPTED_TEXT } else { QUEUED_UNCONFIRMED_TEXT }.into());
     }
@@ -150,6 +155,9 @@ pub fn describe_resend(status: &SendStatus, search_instruction: &str, network: &
     let consequence = match status.get_pending_receipt() {
         _ if status.is_accepted() => {
             "the servers have accepted it, so sending it again would deliver it twice.".to_owned()
+        }
+        _ if matches!(status, SendStatus::KeyAbandoned(_)) => {
+            "it may have arrived before the operators gave up the notes of that time.".to_owned()
         }
         Some(pending) => format!(
             "it may still arrive. Its outcome is due at {}, so wait for that.",

@@ -60,7 +60,7 @@ pub use self::{
     send::{
         AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftConflict,
         DraftStatus, MAX_SHORT_SLOT_S, Note, NoteSize, OutboxEntry, PendingReceipt, PrivacyWarning,
-        QueueDelay, QueueReport, Recipient, RecordBuilder, SearchResult, SendOptions, SendProgress,
-        SendReport, SendStatus, SyncDifference, SyncUpload, UnfinishedSends,
+        QueueDelay, QueueReport, QueueState, Recipient, RecordBuilder, SearchResult, SendOptions,
+        SendProgress, SendReport, SendStatus, SyncDifference, SyncUpload, UnfinishedSends,
     },
 };

@@ -54,6 +54,8 @@ async def run_sync(client: qcf.Client) -> None:
             show(f"Accepted {entry_id}")
         for rejected in report.upload.rejected_drafts:
             show(f"Not sent: {rejected.reason}")
+        for entry_id in report.upload.possibly_lost_ids:
+            show(f"May not have arrived: {entry_id}")
         for warning in report.upload.warnings:
             show(f"Warning: {warning}")
     show("Synced")

@@ -29,7 +29,11 @@ pub struct SyncUpload {
     pub queued_count: u32,
     /// Why the next of those waits for a later sync, in English.
     pub delay: Option<String>,
+    /// Every sync lists one until its draft is edited, queued, sent or deleted.
     pub rejected_drafts: Vec<RejectedDraft>,
+    /// The outbox entries that syncs have uploaded, and that may not have arrived. Show their `explanation`.
+    /// Every sync lists one until it is saved, deleted or sent again.
+    pub possibly_lost_ids: Vec<String>,
     /// Why the profile's syncs stand out, in English. Show each to the user.
     pub warnings: Vec<String>,
 }
@@ -93,6 +97,7 @@ impl From<qcf_client::SyncUpload> for SyncUpload {
             queued_count: upload.queued_count as u32,
             delay: upload.delay.map(|delay| delay.to_string()),
             rejected_drafts: rejected_drafts.collect(),
+            possibly_lost_ids: upload.possibly_lost_ids.iter().map(ToString::to_string).collect(),
             warnings: upload.differences.iter().map(ToString::to_string).collect(),
         }
     }

@@ -97,7 +97,7 @@ pub struct OutboxEntry {
     pub session_key: Option<Vec<u8>>,
     /// Absent a month after the receipt, and for an entry that release 0.1 stored.
     pub note: Option<String>,
-    /// Whether it is saved, or the network has acknowledged the record and the backup that it needs.
+    /// Whether a quorum of servers has the record. `is_backed_up` says the same of its backup.
     pub is_accepted: bool,
     /// Present for an unknown outcome, unless only `search_unknown_records` can resolve it.
     pub receipt_due_ms: Option<u64>,
@@ -274,9 +274,10 @@ impl From<&SendStatus> for Outcome {
         match status {
             SendStatus::Saved(_) => Self::Saved,
             SendStatus::Refused => Self::Refused,
-            SendStatus::Unknown | SendStatus::Uploading(..) | SendStatus::Accepted(_) => {
-                Self::Unknown
-            }
+            SendStatus::Unknown
+            | SendStatus::Uploading(..)
+            | SendStatus::Accepted(_)
+            | SendStatus::KeyAbandoned(_) => Self::Unknown,
             SendStatus::Unresolvable
             | SendStatus::AcceptedWithoutReceipt
             | SendStatus::Incomplete => Self::Unresolvable,
@@ -313,7 +314,7 @@ fn list_entries(profile: &Profile, network: &Network) -> Result<Vec<OutboxEntry>
             note: draft.map(|draft| draft.note),
             outcome: (&entry.status).into(),
             explanation: describe_entry(profile, &entry, network)?,
-            is_accepted: entry.status.is_accepted_with(backup_status),
+            is_accepted: entry.status.is_accepted(),
             is_backed_up: backup_status.map(BackupStatus::is_agreed),
             receipt_due_ms: entry.status.get_pending_receipt().map(|pending| pending.due_ms),
             address: entry.address.as_ref().map(format_address),

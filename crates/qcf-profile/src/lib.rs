@@ -15,6 +15,7 @@ mod deferred;
 mod directory_lock;
 mod disk_error;
 mod error;
+mod file_origin;
 mod finished_commit;
 mod journal;
 mod layout;
@@ -42,6 +43,7 @@ pub use self::{
     deferred::decode_change,
     directory_lock::DirectoryLock,
     error::{ProfileError, ProfileErrorKind},
+    file_origin::FileOrigin,
     lock_wait::LockCancellation,
     passphrase::{PassphraseCharacterError, check_new_passphrase},
     reencryption::SecretChange,

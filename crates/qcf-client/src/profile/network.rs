@@ -112,7 +112,11 @@ impl Transaction<'_> {
                 break;
             }
         }
-        if has_new_epoch { self.update_desk_subscriptions(network) } else { Ok(()) }
+        if !has_new_epoch {
+            return Ok(());
+        }
+        self.check_undelivered_notes(network, 0)?;
+        self.update_desk_subscriptions(network)
     }
 
     pub(super) fn get_network_id(&self) -> StorageResult<Option<Digest>> {

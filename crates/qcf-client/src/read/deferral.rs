@@ -1,17 +1,18 @@
 //! The first connection of a sync, whose relay may defer the call.
 //!
 //! The decision precedes every request, and takes only the relay's greeting and how the profile's earlier
-//! downloads have ended. A deferred sync leaves a mailbox unfinished, so the next one is not deferred.
+//! syncs and downloads have ended. After a deferral, no sync is deferred until one has run.
 
 use std::time::{Duration, SystemTime};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::schedule::MAX_DUE_DELAY;
 use crate::{
-    Client,
+    Client, ProfileError,
     core::{Operation, TimeoutError},
-    profile::SnapshotRows,
+    profile::{Entry, SnapshotRows},
 };
 
 /// Why a call reads nothing.
@@ -25,7 +26,35 @@ pub(super) enum Postponement {
 /// The operation of a call's first download, if it exists already.
 pub(super) type FirstOperation = Result<Option<Operation>, Postponement>;
 
+/// Says that the last sync was deferred. A fetch or a watch makes no upload, so it leaves this row.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct DeferredSync;
+
+impl Entry for DeferredSync {
+    const TABLE: &'static str = "deferred_sync";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
 impl Client {
+    pub(super) async fn has_deferred_sync(&self) -> Result<bool, ProfileError> {
+        self.profile
+            .run_blocking(|it| it.read(|it| Ok(it.get::<DeferredSync>(&())?.is_some())))
+            .await
+    }
+
+    /// Runs while the sync has no connection.
+    pub(super) async fn set_deferred_sync(&self, is_deferred: bool) -> Result<(), ProfileError> {
+        let store = self.profile.run_blocking(move |profile| {
+            profile.write(|transaction| match is_deferred {
+                true => transaction.put(&DeferredSync),
+                false => transaction.delete::<DeferredSync>(&()).map(drop),
+            })
+        });
+        store.await
+    }
+
     /// Connects, unless `deadline` comes first. A sync that cannot be deferred takes this step too, so that
     /// its connections start like those of any other.
     pub(super) async fn connect_in_background(

@@ -9,6 +9,7 @@ use tokio::{sync::mpsc, time::Instant};
 use super::{
     admission::Admission,
     budget::Downloads,
+    deferral::Postponement,
     download::DownloadStep,
     pipeline::{Consumer, Pipeline, PipelineEvent},
     plan::{ReadPlan, Selection},
@@ -168,16 +169,25 @@ impl Client {
         let (prepared, download_deadline) =
             (self.prepare_sync().await?, get_download_deadline(deadline));
         let mut plan = self.plan_fetch(Selection::Due, options).await?;
-        plan.first_operation =
-            self.connect_in_background(plan.is_deferrable, download_deadline).await;
+        let was_deferred = self.has_deferred_sync().await?;
+        let is_deferrable = plan.is_deferrable && !was_deferred;
+        plan.first_operation = self.connect_in_background(is_deferrable, download_deadline).await;
+        if let Err(Postponement::Deferred(_)) = plan.first_operation {
+            self.set_deferred_sync(true).await?;
+        }
         let is_postponed = plan.first_operation.is_err();
         let read = Box::pin(async {
             Ok(self.read_mailboxes(plan, deadline, options, downloads, listing, false).await?.0)
         });
-        match is_postponed {
-            true => Ok(self.skip_upload(read.await?).await),
-            false => self.upload_during(read, prepared, download_deadline, downloads).await,
+        if is_postponed {
+            return Ok(self.skip_upload(read.await?).await);
         }
+        let report = self.upload_during(read, prepared, download_deadline, downloads).await?;
+        if was_deferred {
+            // An error must not discard the report's messages, and only prevents the next deferral.
+            let _ = self.set_deferred_sync(false).await;
+        }
+        Ok(report)
     }
 
     async fn plan_fetch(

@@ -28,7 +28,8 @@ pub struct FetchReport {
     pub messages: Vec<Message>,
     /// The sends whose answers a sync has collected, so that their status is final.
     pub finished_sends: Vec<OutboxEntry>,
-    /// Present for a sync, unless the disk has kept it beyond its time budget.
+    /// Present for a sync, unless the profile could not be read, or has kept it beyond its time budget. The
+    /// state of the queue is then unknown.
     pub upload: Option<SyncUpload>,
     /// The state of the whole profile after this call.
     pub completeness: Completeness,

@@ -64,6 +64,6 @@ impl Client {
 
     async fn add_upload(&self, mut report: FetchReport, upload: SyncUpload) -> FetchReport {
         report.traffic += upload.traffic.clone();
-        FetchReport { upload: Some(self.complete_sync_upload(upload).await), ..report }
+        FetchReport { upload: self.complete_sync_upload(upload).await.ok(), ..report }
     }
 }

@@ -8,7 +8,7 @@ use qcf_protocol::{
     reply::ReplyKey,
 };
 
-use super::{Draft, OutboxEntry, SendStatus, queue::QueuedNote, status::SendEvent};
+use super::{Draft, OutboxEntry, QueueState, SendStatus, status::SendEvent};
 use crate::{
     Mailbox, Profile, ProfileError, ProfileErrorKind,
     codename::{AcceptedRequest, RestoredRequest, SavedBackup},
@@ -78,7 +78,7 @@ impl Profile {
         self.read(|transaction| {
             let mut sending_draft_ids = Vec::new();
             for Draft { id, .. } in transaction.list()? {
-                let is_queued = transaction.get::<QueuedNote>(&id)?.is_some();
+                let is_queued = transaction.get_queue_state(&id)? == Some(QueueState::Waiting);
                 sending_draft_ids
                     .extend((is_queued || transaction.has_running_attempt(&id)?).then_some(id));
             }

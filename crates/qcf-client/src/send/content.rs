@@ -1,7 +1,8 @@
 //! A draft that has passed its checks, and the records that it becomes.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
-    Address, Network, Submission,
+    Address, Digest, Network, Submission,
     constants::SLOT_LIFETIME_MS,
     note::{EncodedNote, MAX_PART_COUNT, NoteField, PartLink},
     registration::{NamedSender, NoteTooLong},
@@ -12,7 +13,7 @@ use qcf_protocol::{
 use super::{Draft, Recipient, RecordBuilder, note_size::NoteKind};
 use crate::{
     InputError, Mailbox, MessageKind,
-    profile::{Identity, InboxEntry, OpenRequest, SentRequest, StorageResult, Transaction},
+    profile::{Entry, Identity, InboxEntry, OpenRequest, SentRequest, StorageResult, Transaction},
 };
 
 pub(super) struct CheckedDraft {
@@ -39,6 +40,24 @@ enum Target {
     },
 }
 
+/// What a queued follow-up needs of the reply and the request that the user may delete before it leaves.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct RetainedFollowUp {
+    draft_id: Digest,
+    recipient: Recipient,
+    request: SentRequest,
+    session_key: SessionKey,
+}
+
+impl Entry for RetainedFollowUp {
+    const TABLE: &'static str = "retained_follow_up";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.draft_id
+    }
+}
+
 /// A record, with the secrets that the profile keeps for it.
 pub(super) struct SealedDraft {
     pub submission: Submission,
@@ -52,7 +71,7 @@ impl crate::Profile {
     /// Returns whether `draft` answers a notice, or needs a message or a request that the profile lacks.
     pub fn is_unanswerable_reply(&self, draft: &Draft) -> Result<bool, crate::ProfileError> {
         use InputError::{NotARequest, RequestDeleted, UnknownId};
-        let result = self.read(|transaction| transaction.check_recipient(&draft.recipient))?;
+        let result = self.read(|transaction| transaction.check_recipient(draft))?;
         Ok(matches!(result, Err(NotARequest | RequestDeleted | UnknownId)))
     }
 }
@@ -64,7 +83,7 @@ impl Transaction<'_> {
         draft: &Draft,
         allows_several_records: bool,
     ) -> StorageResult<Result<CheckedDraft, InputError>> {
-        let target = self.check_recipient(&draft.recipient)?;
+        let target = self.check_recipient(draft)?;
         let reply_mailbox = match target.as_ref().ok().and_then(Target::get_anonymous_recipient) {
             Some(recipient) => self.select_reply_mailbox(draft, recipient)?,
             None => None,
@@ -82,12 +101,29 @@ impl Transaction<'_> {
 
     /// Like [`CheckedDraft::get_anonymous_recipient`], without checking the note.
     pub(super) fn find_anonymous_recipient(&self, draft: &Draft) -> StorageResult<Option<Address>> {
-        let target = self.check_recipient(&draft.recipient)?.ok();
+        let target = self.check_recipient(draft)?.ok();
         Ok(target.and_then(|target| target.get_anonymous_recipient().cloned()))
     }
 
-    fn check_recipient(&self, recipient: &Recipient) -> StorageResult<Result<Target, InputError>> {
-        Ok(match recipient {
+    /// Precedes a deletion, which a queued follow-up survives like one that is being sent.
+    pub(super) fn retain_queued_follow_ups(&self) -> StorageResult<()> {
+        for draft in [self.list_queued_drafts()?, self.list_uploading_drafts()?].concat() {
+            if let Ok(Target::FollowUp { request, session_key }) = self.check_recipient(&draft)? {
+                let (draft_id, recipient) = (draft.id, draft.recipient);
+                self.put(&RetainedFollowUp { draft_id, recipient, request, session_key })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_recipient(&self, draft: &Draft) -> StorageResult<Result<Target, InputError>> {
+        if let Some(RetainedFollowUp { recipient, request, session_key, .. }) =
+            self.get(&draft.id)?
+            && recipient == draft.recipient
+        {
+            return Ok(Ok(Target::FollowUp { request, session_key }));
+        }
+        Ok(match &draft.recipient {
             Recipient::Address { is_named: true, .. } if self.find_own_revocation()?.is_some() => {
                 Err(InputError::DeviceRevoked)
             }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use qcf_protocol::Digest;
 
-use super::{Draft, DraftStatus, OutboxEntry, Recipient, SendStatus, drafts::SentDraft};
+use super::{
+    Draft, DraftStatus, OutboxEntry, QueueState, Recipient, SendStatus, drafts::SentDraft,
+};
 use crate::{
     Error, InputError, Mailbox, Profile, ProfileErrorKind,
     profile::{OpenRequest, SentRequest, StorageResult, Transaction},
@@ -17,7 +19,7 @@ use crate::{
 pub struct Deletion {
     /// Every message, outbox entry and draft that was overwritten.
     pub deleted_ids: BTreeSet<Digest>,
-    /// The drafts that were being sent. Nothing of them has left the device, and nothing will.
+    /// The drafts that were queued or being sent. Nothing of them has left the device, and nothing will.
     pub cancelled_ids: BTreeSet<Digest>,
     /// The outbox entries that it was too late to cancel: they have arrived, or still may.
     pub not_withdrawn_ids: BTreeSet<Digest>,
@@ -29,9 +31,9 @@ impl Profile {
     /// - to a received request, this profile's replies and reply drafts;
     /// - to a draft or its latest outbox entry, every other version of that draft.
     ///
-    /// The follow-ups to a received reply stay, whether they are drafts, being sent or sent.
+    /// The follow-ups to a received reply stay, whether they are drafts, queued, being sent or sent.
     ///
-    /// A draft that is being sent is cancelled. A request that was sent gets no more replies; those
+    /// A draft that is queued or being sent is cancelled. A request that was sent gets no more replies; those
     /// in the inbox are messages of their own, and stay. Fails with [`InputError::DraftAlreadySent`]
     /// for a draft that has an outbox entry by now.
     pub fn delete(&self, id: &Digest) -> Result<Deletion, Error> {
@@ -40,8 +42,9 @@ impl Profile {
 
     /// Like [`Self::delete`] for each of `ids`. If one fails, none is deleted.
     pub fn delete_all(&self, ids: &[Digest]) -> Result<Deletion, Error> {
-        let ids: BTreeSet<_> = ids.iter().copied().collect();
         let deletion = self.write(|transaction| {
+            let ids = ids.iter().map(|id| transaction.resolve_successor(id));
+            let ids = ids.collect::<StorageResult<BTreeSet<_>>>()?;
             for id in &ids {
                 if let Some(error) = transaction.find_deletion_error(id)? {
                     return Ok(Err(error));
@@ -75,14 +78,17 @@ impl Profile {
         draft_id: &Digest,
         expected_version: Option<Digest>,
     ) -> Result<Deletion, Error> {
-        let deletion = self.write(|transaction| match transaction.get_draft_status(draft_id)? {
-            None | Some(DraftStatus::Deleted) => Ok(Ok(Deletion::default())),
-            Some(status @ DraftStatus::Sent { .. }) => Ok(Err(status.into_send_error())),
-            Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => {
-                if expected_version.is_some_and(|it| it != draft.get_version()) {
-                    return Ok(Err(InputError::DraftChanged));
+        let deletion = self.write(|transaction| {
+            let draft_id = &transaction.resolve_successor(draft_id)?;
+            match transaction.get_draft_status(draft_id)? {
+                None | Some(DraftStatus::Deleted) => Ok(Ok(Deletion::default())),
+                Some(status @ DraftStatus::Sent { .. }) => Ok(Err(status.into_send_error())),
+                Some(DraftStatus::Unsent(draft) | DraftStatus::Sending(draft)) => {
+                    if expected_version.is_some_and(|it| it != draft.get_version()) {
+                        return Ok(Err(InputError::DraftChanged));
+                    }
+                    transaction.delete_with_dependents(&[*draft_id].into()).map(Ok)
                 }
-                transaction.delete_with_dependents(&[*draft_id].into()).map(Ok)
             }
         });
         Ok(deletion??)
@@ -164,6 +170,7 @@ impl Transaction<'_> {
     }
 
     fn delete_with_dependents(&self, ids: &BTreeSet<Digest>) -> StorageResult<Deletion> {
+        ignore_damage(self.retain_queued_follow_ups())?;
         let reply_ids = self.list_received_reply_ids()?;
         self.add_reply_tombstones(&self.select_replies(|id, _| ids.contains(id))?)?;
         let is_selected = |draft: &Draft| match &draft.recipient {
@@ -196,7 +203,9 @@ impl Transaction<'_> {
         let deleted_ids = record_ids.iter().copied().collect();
         let mut deletion = Deletion { deleted_ids, ..Deletion::default() };
         for id in &draft_ids {
-            if let Some(DraftStatus::Sending(_)) = self.get_draft_status(id)? {
+            if matches!(self.get_draft_status(id)?, Some(DraftStatus::Sending(_)))
+                || self.get_queue_state(id)? == Some(QueueState::Waiting)
+            {
                 deletion.cancelled_ids.insert(*id);
             }
             if self.get::<Draft>(id)?.is_some() {
@@ -215,12 +224,18 @@ impl Transaction<'_> {
         // A deleted copy may have kept an expired note, and the profile may never fetch again.
         if !(draft_ids.is_empty() && deletion.deleted_ids.is_disjoint(&sent_ids)) {
             let erase_notes = |time: AgreedTime| self.erase_expired_notes(time.time_ms);
-            match self.get_agreed_time().and_then(|time| time.map_or(Ok(()), erase_notes)) {
-                // Another row's damage must not prevent a deletion.
-                Err(ProfileErrorKind::Damaged(_)) => {}
-                result => result?,
-            }
+            ignore_damage(
+                self.get_agreed_time().and_then(|time| time.map_or(Ok(()), erase_notes)),
+            )?;
         }
         Ok(deletion)
+    }
+}
+
+/// Another row's damage must not prevent a deletion.
+fn ignore_damage(result: StorageResult<()>) -> StorageResult<()> {
+    match result {
+        Err(ProfileErrorKind::Damaged(_)) => Ok(()),
+        result => result,
     }
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::Digest;
 
 use super::{
-    OutboxEntry, SendStatus, attempt::SendAttempt, editing::WaitingSend, queue::QueuedNote,
+    OutboxEntry, SendStatus, attempt::SendAttempt, content::RetainedFollowUp, editing::WaitingSend,
 };
 use crate::{
     InputError, Profile, ProfileError,
@@ -244,8 +244,8 @@ impl Transaction<'_> {
         profile: &Profile,
         draft: &Draft,
     ) -> StorageResult<SendAttempt> {
+        self.store_edit(draft)?;
         self.delete_unsent_copies(draft)?;
-        self.put(draft)?;
         self.mark_send_started(draft.id)?;
         self.start_attempt(profile, draft.id)
     }
@@ -253,7 +253,7 @@ impl Transaction<'_> {
     /// Takes the draft out of the queue. It counts as failed whenever no call is sending it.
     pub(super) fn mark_send_started(&self, draft_id: Digest) -> StorageResult<()> {
         self.delete::<WaitingSend>(&draft_id)?;
-        self.delete::<QueuedNote>(&draft_id)?;
+        self.dequeue_draft(&draft_id)?;
         self.put(&StartedSend(draft_id))
     }
 
@@ -276,6 +276,10 @@ impl Transaction<'_> {
         }
         self.delete::<Draft>(&draft.id)?;
         self.delete::<StartedSend>(&draft.id)?;
+        // A queued note may become a draft again.
+        if self.get_queue_state(&draft.id)?.is_none() {
+            self.delete::<RetainedFollowUp>(&draft.id)?;
+        }
         if let Recipient::SenderOf { request_id } = &draft.recipient {
             self.mark_message(request_id, true)?;
         }
@@ -328,11 +332,11 @@ impl Transaction<'_> {
         Ok(self.list::<Draft>()?.iter().any(|it| it.has_same_text(draft)))
     }
 
-    /// Includes the drafts that have been sent.
+    /// Includes the drafts that have been sent or [replaced](super::QueueState::Replaced).
     pub(crate) fn list_draft_ids(&self) -> StorageResult<Vec<Digest>> {
         let unsent_ids = self.list::<Draft>()?.into_iter().map(|draft| draft.id);
         let sent_ids = self.list::<LatestRecord>()?.into_iter().map(|latest| latest.draft_id);
-        Ok(unsent_ids.chain(sent_ids).collect())
+        Ok(unsent_ids.chain(sent_ids).chain(self.list_replaced_ids()?).collect())
     }
 
     /// Includes those whose notes have been erased.
@@ -353,7 +357,9 @@ impl Transaction<'_> {
     pub(super) fn replace_draft_with_tombstone(&self, draft_id: Digest) -> StorageResult<()> {
         self.delete::<Draft>(&draft_id)?;
         self.clear_send_marks(&draft_id)?;
-        self.delete::<QueuedNote>(&draft_id)?;
+        self.dequeue_draft(&draft_id)?;
+        self.delete_predecessors(&draft_id)?;
+        self.delete::<RetainedFollowUp>(&draft_id)?;
         self.delete::<LatestRecord>(&draft_id)?;
         self.put(&Tombstone(draft_id))
     }

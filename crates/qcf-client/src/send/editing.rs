@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::Digest;
 
-use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft, queue::QueuedNote};
+use super::{Draft, DraftStatus, OutboxEntry, QueueState, SendStatus, SentDraft};
 use crate::{
     Error, InputError, Profile, ProfileError, ProfileErrorKind,
     profile::{Entry, StorageResult, Transaction},
@@ -107,6 +107,14 @@ impl Profile {
         self.read(|transaction| transaction.find_draft_with_text(draft))
     }
 
+    /// Returns whether a call of any process is sending another draft with the recipient and the note of
+    /// `draft`, which has no outbox entry yet.
+    pub fn has_sending_copy(&self, draft: &Draft) -> Result<bool, ProfileError> {
+        let is_copy = |other: &Draft| other.id != draft.id && other.has_same_text(draft);
+        let drafts = self.list_drafts_with_sending_flag()?;
+        Ok(drafts.iter().any(|(other, is_sending)| *is_sending && is_copy(other)))
+    }
+
     /// Returns the draft that sends the note of outbox entry `entry_id` again. Every caller gets the same
     /// id, which is delivered at most once, and with any edit that has been stored since. Deleting the
     /// entry stops that draft unless it has been stored or sent.
@@ -148,9 +156,7 @@ impl Transaction<'_> {
         expected_version: Option<Digest>,
     ) -> StorageResult<()> {
         match self.save_edit(draft, expected_version)? {
-            None => {
-                self.delete::<QueuedNote>(&draft.id).and_then(|_| self.put(&WaitingSend(draft.id)))
-            }
+            None => self.dequeue_draft(&draft.id).and_then(|_| self.put(&WaitingSend(draft.id))),
             Some(_) => Ok(()),
         }
     }
@@ -203,6 +209,9 @@ impl Transaction<'_> {
                 // A tombstone would cancel a waiting send, which stores its draft again if it still runs.
                 match self.delete::<WaitingSend>(&other.id)? {
                     true => _ = self.delete::<Draft>(&other.id)?,
+                    false if self.get_queue_state(&other.id)? == Some(QueueState::Waiting) => {
+                        self.replace_queued_draft(other.id, draft.id)?
+                    }
                     false => self.replace_draft_with_tombstone(other.id)?,
                 }
             }
@@ -213,7 +222,7 @@ impl Transaction<'_> {
                 self.cancel_resend(&entry_id)?;
             }
         }
-        Ok(())
+        self.dismiss_lost_copies(draft)
     }
 
     fn find_draft_with_text(&self, draft: &Draft) -> StorageResult<Option<Digest>> {
@@ -233,6 +242,7 @@ impl Transaction<'_> {
         let id = match status {
             SendStatus::Unresolvable
             | SendStatus::AcceptedWithoutReceipt
+            | SendStatus::KeyAbandoned(_)
             | SendStatus::Incomplete => self.assign_resend_id(entry_id)?,
             _ => draft.id,
         };

@@ -15,14 +15,18 @@ mod delivery;
 mod drafts;
 mod editing;
 mod log_search;
+mod lost_notes;
 mod note_size;
 mod outbox;
 mod path;
 mod preparation;
 mod privacy;
+mod profile_copy;
 mod progress;
 mod queue;
+mod queue_state;
 mod records;
+mod sealing;
 mod status;
 mod submission;
 mod sync_store;
@@ -50,6 +54,7 @@ pub use self::{
     privacy::PrivacyWarning,
     progress::{SendOptions, SendProgress},
     queue::{QueueReport, SyncDifference},
+    queue_state::QueueState,
     records::{Note, RecordBuilder},
     status::{PendingReceipt, SendStatus},
     sync_upload::{QueueDelay, SyncUpload},

@@ -8,7 +8,7 @@ use qcf_protocol::{
 
 use super::{
     Draft, Recipient, SendStatus, backup_status::PendingBackup, log_search::OutcomeSearch,
-    queue::QueuedSend, status::SendEvent,
+    lost_notes::UndeliveredNote, queue::QueuedSend, status::SendEvent,
 };
 use crate::{
     Client, InputError, Profile, ProfileError,
@@ -330,14 +330,18 @@ impl Transaction<'_> {
     pub(super) fn delete_collection(&self, id: &Digest) -> StorageResult<()> {
         self.delete::<PendingId>(id)?;
         self.delete::<QueuedSend>(id)?;
+        self.delete::<UndeliveredNote>(id)?;
         self.delete::<OverdueRequests>(id)?;
         self.delete::<StoredProgress>(id).map(drop)
     }
 
-    /// Returns whether the original send of entry `id` is running, and may still find that no byte of it
-    /// has left the device.
+    /// Returns whether entry `id` may still become a draft that has never left the device: a sync is
+    /// uploading it, or its original send is running.
     pub(super) fn is_revertible(&self, id: &Digest) -> StorageResult<bool> {
         let Some(entry) = self.get::<OutboxEntry>(id)? else { return Ok(false) };
+        if self.get::<QueuedSend>(id)?.is_some() {
+            return Ok(matches!(entry.status, SendStatus::Uploading(_)));
+        }
         Ok(!entry.is_resubmitted && !entry.status.is_accepted() && self.has_running_attempt(id)?)
     }
 
@@ -360,7 +364,8 @@ impl Transaction<'_> {
                 continue;
             }
             let status = self.get::<OutboxEntry>(&id)?.map(|entry| entry.status);
-            let status = status.filter(|status| !is_queued || status.is_accepted());
+            let status =
+                status.filter(|status| !(is_queued && matches!(status, SendStatus::Uploading(_))));
             sends.extend(status.map(|status| PendingSend { id, entry_id: id, status }));
         }
         for PendingBackup { id, request_id, status } in self.list()? {
@@ -383,6 +388,7 @@ impl Transaction<'_> {
         self.delete::<RecordCount>(id)?;
         self.delete::<ReplyGeneration>(id)?;
         self.delete_collection(id)?;
+        self.delete_lost_note(id)?;
         self.delete_resend(id)?;
         self.delete_sent_draft(id)?;
         Ok(entry)

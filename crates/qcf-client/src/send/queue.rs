@@ -15,6 +15,7 @@ use crate::{
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct QueueReport {
+    /// That of an earlier draft if a sync is uploading the same text already.
     pub draft_id: Digest,
     /// The recipient; `None` for the reply to an anonymous request.
     pub address: Option<Address>,
@@ -36,23 +37,9 @@ pub enum SyncDifference {
     PendingReceipt,
 }
 
-/// The id of a draft that the user has queued. It stays until the servers have accepted the note, so a
-/// note whose upload was lost keeps its index in the queue.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct QueuedNote(pub Digest);
-
 /// The id of an outbox entry that a sync has sent, while it awaits its receipt.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct QueuedSend(pub Digest);
-
-impl Entry for QueuedNote {
-    const TABLE: &'static str = "queued_note";
-    type Key = Digest;
-
-    fn get_key(&self) -> Digest {
-        self.0
-    }
-}
 
 impl Entry for QueuedSend {
     const TABLE: &'static str = "queued_send";
@@ -104,13 +91,16 @@ impl Client {
                 Ok(checked) => checked,
                 Err(error) => return Ok(Err(error)),
             };
+            let time_ms = transaction.get_agreed_time()?.map(|time| time.time_ms);
+            if let Some((max_end_ms, error)) = checked.get_slot_limit(&network)
+                && time_ms > Some(max_end_ms)
+            {
+                return Ok(Err(error));
+            }
             transaction.store_network(&network)?;
-            transaction.delete_unsent_copies(draft)?;
-            transaction.clear_send_marks(&draft.id)?;
-            transaction.put(draft)?;
-            transaction.put(&QueuedNote(draft.id))?;
+            transaction.claim_queue()?;
             Ok(Ok(QueueReport {
-                draft_id: draft.id,
+                draft_id: transaction.enqueue_draft(draft)?,
                 address: checked.get_recipient().cloned(),
                 record_count: checked.get_record_count(),
                 needs_extra_mailbox: transaction.needs_extra_mailbox(draft)?,
@@ -129,18 +119,6 @@ impl Client {
 }
 
 impl Profile {
-    /// Returns the drafts that wait for a sync, in the order in which they will be sent.
-    /// [`Self::list_drafts`] has them too.
-    pub fn list_queued_drafts(&self) -> Result<Vec<Draft>, ProfileError> {
-        self.read(|transaction| transaction.list_queued_drafts())
-    }
-
-    /// Returns how many notes still need a sync. That includes one whose upload is unconfirmed, which is an
-    /// outbox entry.
-    pub fn count_queued_notes(&self) -> Result<usize, ProfileError> {
-        self.read(|transaction| Ok(transaction.count::<QueuedNote>()? as usize))
-    }
-
     /// Returns whether a sync has sent outbox entry `id`, and it has no receipt yet. Only
     /// [`Client::collect_all_receipts`] asks for that.
     pub fn is_queued_send(&self, id: &Digest) -> Result<bool, ProfileError> {
@@ -154,20 +132,7 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    pub(super) fn list_queued_drafts(&self) -> StorageResult<Vec<Draft>> {
-        let notes = self.list::<QueuedNote>()?.into_iter();
-        notes.filter_map(|QueuedNote(id)| self.get(&id).transpose()).collect()
-    }
-
-    /// Stores the unsent `draft`. Only the text that the user has queued may leave without her command.
-    pub(super) fn store_edit(&self, draft: &Draft) -> StorageResult<()> {
-        if self.get::<Draft>(&draft.id)?.as_ref() != Some(draft) {
-            self.delete::<QueuedNote>(&draft.id)?;
-        }
-        self.put(draft)
-    }
-
-    fn list_sync_differences(&self) -> StorageResult<Vec<SyncDifference>> {
+    pub(super) fn list_sync_differences(&self) -> StorageResult<Vec<SyncDifference>> {
         let is_counted = |it: &Mailbox| !matches!(it, Mailbox::NoticeArchive | Mailbox::Desk(_));
         let mailboxes = self.list_subscriptions()?.into_iter().map(|it| it.mailbox);
         let extra_count = mailboxes.filter(is_counted).count().saturating_sub(1);

@@ -40,6 +40,9 @@ pub enum SendStatus {
     /// The operators have abandoned the batches of some records of the note, and not of all. Its recipient
     /// sees which parts are missing.
     Incomplete,
+    /// The servers had accepted the note of a sync, and the operators have abandoned its key. It is lost unless
+    /// its batch had finished. [`Client::collect_all_receipts`](crate::Client::collect_all_receipts) tells.
+    KeyAbandoned(Box<PendingReceipt>),
 }
 
 /// What a sender keeps to get the receipt of one envelope.
@@ -79,6 +82,7 @@ enum StoredStatus {
     SavedInManifest(Box<SavedProof>),
     AcceptedWithoutReceipt,
     Incomplete,
+    KeyAbandoned(u64, ServerState),
 }
 
 /// What a call has learned or is about to do.
@@ -95,6 +99,8 @@ pub(super) enum SendEvent {
     NoReceipt,
     /// See [`SendStatus::Incomplete`].
     PartAbandoned,
+    /// See [`SendStatus::KeyAbandoned`].
+    KeyAbandoned,
     /// A manifest lists the backup in the entry's own submission.
     BackupSaved,
     /// Replaces what has been downloaded of the entry's manifests.
@@ -127,7 +133,9 @@ impl SendStatus {
 
     pub fn get_pending_receipt(&self) -> Option<&PendingReceipt> {
         match self {
-            Self::Uploading(pending) | Self::Accepted(pending) => Some(pending),
+            Self::Uploading(pending) | Self::Accepted(pending) | Self::KeyAbandoned(pending) => {
+                Some(pending)
+            }
             _ => None,
         }
     }
@@ -174,6 +182,7 @@ impl SendStatus {
             // Another call may have asked for the receipt while the original send was suspended.
             (Uploading(..) | Unresolvable, SendEvent::NeverLeft) if !is_resubmitted => Refused,
             (Uploading(..), SendEvent::Acknowledged(pending)) => Accepted(pending),
+            (Accepted(pending), SendEvent::KeyAbandoned) => Self::KeyAbandoned(pending),
             (status, _) => status,
         }
     }
@@ -214,6 +223,9 @@ impl BorshSerialize for SendStatus {
                 StoredStatus::ServersUploading(pending.due_ms, pending.state)
             }
             Self::Accepted(pending) => StoredStatus::ServersAccepted(pending.due_ms, pending.state),
+            Self::KeyAbandoned(pending) => {
+                StoredStatus::KeyAbandoned(pending.due_ms, pending.state)
+            }
         };
         stored.serialize(writer)
     }
@@ -233,6 +245,9 @@ impl BorshDeserialize for SendStatus {
             StoredStatus::Incomplete => Self::Incomplete,
             StoredStatus::ServersUploading(due_ms, state) => {
                 Self::Uploading(Box::new(PendingReceipt { due_ms, state }))
+            }
+            StoredStatus::KeyAbandoned(due_ms, state) => {
+                Self::KeyAbandoned(Box::new(PendingReceipt { due_ms, state }))
             }
             StoredStatus::ServersAccepted(due_ms, state) => {
                 Self::Accepted(Box::new(PendingReceipt { due_ms, state }))

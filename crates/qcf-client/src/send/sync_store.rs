@@ -6,29 +6,22 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
     Digest,
-    backup::BackupNote,
     mixing::{Manifest, ManifestMatch, ManifestProgress, MixingSlot, SentSubmission, SlotKey},
 };
 use tokio::time::Instant;
 
 use super::{
-    Draft, OutboxEntry, SendStatus,
-    path::seal_content,
-    queue::{QueuedNote, QueuedSend},
-    status::SendEvent,
-    submission::SendContent,
-    sync_upload::QueueDelay,
+    Draft, OutboxEntry, SendStatus, content::RetainedFollowUp, lost_notes::UndeliveredNote,
+    status::SendEvent, sync_upload::QueueDelay,
 };
 use crate::{
-    Client, InputError, Profile, ProfileError,
+    Client, Profile, ProfileError,
     core::{FreshTerms, WorkPool},
     profile::{DirectoryLock, Entry, StorageResult, Transaction},
 };
-
-/// The id of the lock that a sync holds from the commit before its upload to the one after it.
-const UPLOAD_LOCK_ID: Digest = Digest([0; 32]);
 
 /// An upload that may have left the device, and that no server has confirmed in time. While it exists, no
 /// other note is sealed.
@@ -79,7 +72,6 @@ pub(super) struct StartedUpload {
     /// The outbox entry to upload; `None` for padding.
     pub entry: Option<(Digest, SentSubmission)>,
     pub delay: Option<QueueDelay>,
-    pub rejected_drafts: Vec<(Digest, InputError)>,
 }
 
 /// What has become of a [`StartedUpload`].
@@ -141,7 +133,8 @@ impl Profile {
 
 impl Transaction<'_> {
     pub(crate) fn load_sync_state(&self) -> StorageResult<SyncState> {
-        let abandoned_upload = if self.is_locked(&UPLOAD_LOCK_ID)? { None } else { self.get(&())? };
+        let abandoned_upload =
+            if self.is_locked(&self.get_upload_lock_id())? { None } else { self.get(&())? };
         let commit_duration =
             Duration::from_millis(self.get(&())?.map_or(0, |CommitDuration(time_ms)| time_ms));
         Ok(SyncState { last_beacon: self.get(&())?, commit_duration, abandoned_upload })
@@ -176,9 +169,12 @@ impl Transaction<'_> {
         client: &Client,
         terms: &UploadTerms,
     ) -> StorageResult<StartedUpload> {
+        self.claim_queue()?;
+        let network = terms.terms.checkpoint.get_network();
+        self.check_undelivered_notes(network, terms.terms.get_first_unfinished_slot())?;
         let (mut started, slot) = (StartedUpload::default(), terms.slot_keys[0].slot);
         let earlier = self.get::<UnconfirmedUpload>(&())?;
-        if self.is_locked(&UPLOAD_LOCK_ID)?
+        if self.is_locked(&self.get_upload_lock_id())?
             || earlier.as_ref().is_some_and(|it| it.slot.number < slot.number)
         {
             started.delay = Some(QueueDelay::EarlierUpload);
@@ -190,13 +186,17 @@ impl Transaction<'_> {
                 started.delay = Some(QueueDelay::EarlierUpload);
                 (earlier.slot, earlier.entry_id)
             }
-            None => (slot, self.seal_next_note(client, terms, &mut started)?),
+            None => {
+                let sealed = self.seal_next_note(client, terms)?;
+                started.delay = sealed.err();
+                (slot, sealed.unwrap_or_default())
+            }
         };
         // A repeat commits too, which makes a commit durable that a kill has cut short.
         let (id, progress) = (Draft::generate_id(), ManifestProgress::default());
         self.put(&UnconfirmedUpload { id, slot, entry_id, progress })?;
         started.entry = self.load_uploading_entry(entry_id)?;
-        started.lock = Some((id, self.acquire_lock(UPLOAD_LOCK_ID)?));
+        started.lock = Some((id, self.acquire_lock(self.get_upload_lock_id())?));
         Ok(started)
     }
 
@@ -249,84 +249,26 @@ impl Transaction<'_> {
         };
         let SlotResult::Finished(manifest) = result else {
             self.dequeue_entry(&entry_id)?;
-            return self.apply_event(&entry_id, SendEvent::NoReceipt).map(|_| None);
+            return self.mark_note_lost(entry_id, SendEvent::NoReceipt).map(|()| None);
         };
         match sent.search_manifest(0, &manifest) {
             ManifestMatch::Absent => self.requeue_entry(entry_id).map(|()| None),
             ManifestMatch::Saved(_) | ManifestMatch::Ambiguous => {
+                if sent.get_last_slot() == sent.get_first_slot() {
+                    self.delete::<UndeliveredNote>(&entry_id)?;
+                }
                 self.accept_entry(entry_id, &sent)
             }
         }
     }
 
-    /// Returns the id of the new outbox entry. A draft that can no longer be sent leaves the queue.
-    fn seal_next_note(
-        &self,
-        client: &Client,
-        terms: &UploadTerms,
-        started: &mut StartedUpload,
-    ) -> StorageResult<Option<Digest>> {
-        for draft in self.list_queued_drafts()? {
-            let draft_id = draft.id;
-            match self.seal_note(client, terms, draft)? {
-                Ok(Ok(id)) => return Ok(Some(id)),
-                Ok(Err(delay)) => {
-                    started.delay = Some(delay);
-                    return Ok(None);
-                }
-                Err(error) => {
-                    self.mark_send_started(draft_id)?;
-                    started.rejected_drafts.push((draft_id, error));
-                }
-            }
+    /// Returns the id of the lock that a sync holds from the commit before its upload to the one after it.
+    /// Profiles in memory have one directory, so their own id tells them apart.
+    fn get_upload_lock_id(&self) -> Digest {
+        match self.get_directory().as_os_str().is_empty() {
+            true => hash_labeled("qcf-v1-upload-lock", &self.get_profile_id()),
+            false => Digest([0; 32]),
         }
-        self.delete::<StoredWork>(&()).map(|_| None)
-    }
-
-    fn seal_note(
-        &self,
-        client: &Client,
-        UploadTerms { terms, slot_keys }: &UploadTerms,
-        draft: Draft,
-    ) -> StorageResult<Result<Result<Digest, QueueDelay>, InputError>> {
-        let checked = match self.check_draft(&draft, true)? {
-            Ok(checked) => checked,
-            Err(error) => return Ok(Err(error)),
-        };
-        // It would take a mailbox of its own, although it need not.
-        if let Some(recipient) = checked.get_anonymous_recipient()
-            && checked.reply_mailbox.is_none()
-            && self.can_share_random_mailbox(recipient)?
-        {
-            return Ok(Ok(Err(QueueDelay::NoMailbox)));
-        }
-        let backup_key = self.find_backup_key(&checked)?;
-        let backup_note = backup_key.as_ref().map(|_| BackupNote::new(&draft.note));
-        let content = SendContent::Note(&checked, backup_key.as_ref().zip(backup_note.as_ref()));
-        let (network, shape) = (terms.checkpoint.get_network(), content.get_shape());
-        let Some(slot_keys) = slot_keys.get(..shape.slot_count) else {
-            return Ok(Ok(Err(QueueDelay::NoSlot)));
-        };
-        if let Some((max_end_ms, error)) = content.get_slot_limit(network)
-            && slot_keys.iter().any(|it| it.slot.end_ms > max_end_ms)
-        {
-            return Ok(Err(error));
-        }
-        let StoredWork(mut pool) = self.get(&())?.unwrap_or_default();
-        let Some(plan) = pool.take_plan(terms, slot_keys, shape) else {
-            return Ok(Ok(Err(QueueDelay::Work)));
-        };
-        self.put(&StoredWork(pool))?;
-        let prepared = match seal_content(client, plan, content) {
-            Ok(prepared) => prepared,
-            Err(error) => return Ok(Err(error)),
-        };
-        let entry = prepared.create_entry(checked.get_recipient().cloned());
-        let (request, record_count) = (&prepared.sealed_draft.request, shape.slot_count);
-        if let Err(error) = self.store_entry(draft, &entry, request, record_count, network)? {
-            return Ok(Err(error));
-        }
-        self.put(&QueuedSend(entry.get_id())).map(|()| Ok(Ok(entry.get_id())))
     }
 
     /// Returns `None` for padding, and for an entry that the user has deleted.
@@ -353,12 +295,8 @@ impl Transaction<'_> {
 
     fn dequeue_entry(&self, id: &Digest) -> StorageResult<()> {
         let sent = self.get_sent_draft(id)?;
-        sent.map_or(Ok(()), |sent| self.delete::<QueuedNote>(&sent.draft.id).map(drop))
-    }
-
-    /// Makes the note of entry `id`, which will never appear, a queued draft again.
-    fn requeue_entry(&self, id: Digest) -> StorageResult<()> {
-        let draft_id = self.revert_entry(&id)?;
-        draft_id.map_or(Ok(()), |id| self.clear_send_marks(&id))
+        let Some(draft_id) = sent.map(|sent| sent.draft.id) else { return Ok(()) };
+        self.delete::<RetainedFollowUp>(&draft_id)?;
+        self.dequeue_draft(&draft_id).map(drop)
     }
 }

@@ -24,6 +24,7 @@ use super::sync_store::{
 use crate::{
     Client, InputError, ProfileError, SyncDifference,
     core::{FreshTerms, Operation, Outcome, RoundTrips, Traffic, UploadSchedule, WorkPool},
+    profile::Transaction,
     read::has_slow_link,
 };
 
@@ -61,8 +62,11 @@ pub struct SyncUpload {
     pub queued_count: usize,
     /// Why the next of those has not been accepted in this sync.
     pub delay: Option<QueueDelay>,
-    /// The drafts that can no longer be sent, and have left the queue.
+    /// The drafts that are [rejected](crate::QueueState::Rejected), by this sync or an earlier one.
     pub rejected_drafts: Vec<(Digest, InputError)>,
+    /// The outbox entries that syncs have uploaded, and that may not have arrived: their key is abandoned, or
+    /// their outcome can no longer be learned. Every sync lists one until it is saved, deleted or sent again.
+    pub possibly_lost_ids: Vec<Digest>,
     /// See [`Profile::list_sync_differences`](crate::Profile::list_sync_differences).
     pub differences: Vec<SyncDifference>,
     pub(crate) traffic: Traffic,
@@ -76,6 +80,8 @@ pub enum QueueDelay {
     /// A sync sends one note.
     Turn,
     Work,
+    /// The work has expired unfinished for hours.
+    SlowWork,
     EarlierUpload,
     NoMailbox,
     NoSlot,
@@ -130,6 +136,9 @@ impl fmt::Display for QueueDelay {
             Self::Work => {
                 "its proof of work was not ready, and is done after the connections have closed"
             }
+            Self::SlowWork => {
+                "the syncs have too little time for its proof of work; give them a larger time budget, or shorten it"
+            }
             Self::EarlierUpload => "the outcome of an earlier upload is not known yet",
             Self::NoMailbox => "the mailbox for its replies is not ready yet",
             Self::NoSlot => "the servers offer no slot for it now",
@@ -182,14 +191,23 @@ impl Client {
         call.report.into_inner()
     }
 
-    /// Adds the state of the profile after the sync to `report`.
-    pub(crate) async fn complete_sync_upload(&self, mut report: SyncUpload) -> SyncUpload {
-        let state = self.profile.run_blocking(|profile| {
-            Ok::<_, ProfileError>((profile.count_queued_notes()?, profile.list_sync_differences()?))
-        });
-        (report.queued_count, report.differences) = state.await.unwrap_or_default();
-        report.delay = (report.queued_count > 0).then(|| report.delay.unwrap_or(QueueDelay::Turn));
-        report
+    /// Adds the state of the profile after the sync to `report`, from one transaction.
+    pub(crate) async fn complete_sync_upload(
+        &self,
+        report: SyncUpload,
+    ) -> Result<SyncUpload, ProfileError> {
+        let read_state = move |transaction: &Transaction| {
+            let mut report = report.clone();
+            report.queued_count = transaction.count_queued_notes()?;
+            report.delay =
+                (report.queued_count > 0).then(|| report.delay.unwrap_or(QueueDelay::Turn));
+            report.rejected_drafts = transaction.list_rejected_drafts()?;
+            report.possibly_lost_ids = transaction.list_possibly_lost_ids()?;
+            report.accepted_ids.retain(|id| !report.possibly_lost_ids.contains(id));
+            report.differences = transaction.list_sync_differences()?;
+            Ok(report)
+        };
+        self.profile.run_blocking(move |profile| profile.read(read_state)).await
     }
 }
 
@@ -226,10 +244,9 @@ impl UploadCall<'_> {
         let upload = self.commit_and_upload(operation, terms, pauses, upload_guard);
         let (upload, resolution) = tokio::join!(biased; upload, resolve);
 
-        let (terms, mut started, end, commit_duration) = upload?;
+        let (terms, started, end, commit_duration) = upload?;
         let is_late = started.entry.is_some() && end.is_replaced;
         self.record_delay(is_late.then_some(QueueDelay::Storage).or(started.delay));
-        self.report.lock().rejected_drafts = std::mem::take(&mut started.rejected_drafts);
         let accepted_ids = profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 commit_duration.map_or(Ok(()), |duration| transaction.put(&duration))?;
@@ -337,11 +354,13 @@ impl UploadCall<'_> {
         sleep_until(work_end).await;
         let (client, terms) = (self.client.clone(), terms.clone());
         let commit = self.client.profile.run_blocking(move |profile| {
-            profile.write(|transaction| {
-                transaction.store_network(terms.terms.checkpoint.get_network())?;
-                transaction.add_work(work)?;
-                transaction.start_upload(&client, &terms)
-            })
+            profile
+                .write(|transaction| {
+                    transaction.store_network(terms.terms.checkpoint.get_network())?;
+                    transaction.add_work(work)?;
+                    transaction.start_upload(&client, &terms)
+                })
+                .inspect(|_| profile.publish_queue_origin())
         });
         commit.await
     }
@@ -413,7 +432,7 @@ impl UploadCall<'_> {
             self.download_guards.wait_for_all().await;
             let load_work = self.client.profile.run_blocking(|it| it.read(|it| it.load_work()));
             let (stored_work, count) = load_work.await?;
-            new_work.solve_missing(&stored_work, &terms.terms, &terms.slot_keys, count).await;
+            new_work.solve_missing(stored_work, &terms.terms, &terms.slot_keys, count).await;
             Ok::<_, ProfileError>(())
         };
         timeout_at(end, solve).await.unwrap_or(Ok(()))?;

@@ -85,7 +85,9 @@ impl Client {
         let permit = connections.acquire().await;
         let mut upload = None;
         if let Some(checkpoint) = checkpoint {
-            let deadline = checkpoint.to_instant(pending.get_upload_deadline_ms());
+            // After its first slot, a repeat only asks for the acceptance of a long note. The servers delete
+            // that soon after the receipt is due.
+            let deadline = checkpoint.to_instant(pending.get_slot_range_ms().end);
             if let SendStatus::Uploading(_) = status
                 && Instant::now() < deadline
                 && let Err(error) =

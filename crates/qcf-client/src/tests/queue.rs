@@ -1,5 +1,8 @@
 //! The queue, and the one shape of a sync.
 
+mod model;
+mod states;
+
 use std::{sync::Arc, time::Duration};
 
 use qcf_protocol::{

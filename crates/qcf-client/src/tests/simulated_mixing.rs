@@ -97,6 +97,14 @@ impl Simulation {
         self.lock().mixing.behavior = behavior;
     }
 
+    /// Abandons the key with its unfinished batches. The next key has the same secrets.
+    pub fn abandon_key(&self) {
+        for (_, behavior) in self.lock().mixing.batches.values_mut().flatten() {
+            *behavior = MixingBehavior::AbandonBatch;
+        }
+        self.change_parameters(|parameters| parameters.min_key_number += 1);
+    }
+
     /// Returns the time of the first recorded call for which `predicate` holds.
     pub fn find_call_time(&self, predicate: fn(&Call) -> bool) -> Option<Instant> {
         self.lock().calls.iter().find(|call| predicate(call)).map(|call| call.time)
@@ -214,20 +222,25 @@ impl State {
 
     fn accept(&mut self, submission: &EnvelopeSubmission) -> Result<Acceptance, Rejection> {
         let slots = Vec::from_iter(submission.envelopes.iter().map(|it| self.get_slot(it.slot)));
-        let slot_keys = slots.iter().map(|&slot| SlotKey { slot, key_number: 0, key: KEY });
         let beacon = create_beacon(submission.beacon_number);
-        submission.verify(&self.ledger.network, &beacon, &Vec::from_iter(slot_keys)).unwrap();
+        let has_key = |&key_number: &u64| {
+            let slot_keys = slots.iter().map(|&slot| SlotKey { slot, key_number, key: KEY });
+            submission.verify(&self.ledger.network, &beacon, &Vec::from_iter(slot_keys)).is_ok()
+        };
+        let key_number =
+            (0..=self.get_key_number()).rfind(has_key).expect("an envelope is invalid");
+        let is_abandoned = key_number < self.get_key_number();
         let behavior = self.mixing.behavior;
         let mut positions = Vec::new();
         for (envelope, slot) in submission.envelopes.iter().zip(&slots) {
             let batch = BatchId { slot: slot.number, index: 0 };
-            let stored = StoredEnvelope::new(submission, envelope, batch, 0).encode();
+            let stored = StoredEnvelope::new(submission, envelope, batch, key_number).encode();
             let is_retained = self.is_retained(slot.get_envelope_log());
             let log = self.ledger.logs.entry(slot.get_envelope_log()).or_default();
             let position = log.iter().position(|it| *it == stored[0] && is_retained);
             positions.push(position.unwrap_or(log.len()) as u64);
             if position.is_none() {
-                if slots[0].end_ms <= self.ledger.time_ms {
+                if slots[0].end_ms <= self.ledger.time_ms || is_abandoned {
                     return Err(Rejection::Expired);
                 }
                 log.extend(stored);
@@ -261,7 +274,11 @@ impl State {
         let key_digest = KeyAnnouncement::hash_key(&KEY);
         let view = MixingView {
             beacon: create_beacon((self.ledger.time_ms / BEACON_INTERVAL_MS) as u32),
-            keys: vec![KeyAnnouncement { number: 0, first_slot: 0, key_digest }],
+            keys: vec![KeyAnnouncement {
+                number: self.get_key_number(),
+                first_slot: 0,
+                key_digest,
+            }],
             first_unfinished_batch: BatchId { slot: self.mixing.first_unfinished_slot, index: 0 },
             tables: tables.into_iter().map(|it| (it, self.build_table(it).get_root())).collect(),
             server_state_digest: Digest([0; 32]),
@@ -272,6 +289,10 @@ impl State {
             BeaconProof { beacon, state_digest }.compute_control_digest()
         });
         (self.ledger.certify(header), MixingProof { record_beacon, view }, nonce_proof)
+    }
+
+    fn get_key_number(&self) -> u64 {
+        self.ledger.network.get_config().parameters.min_key_number.into()
     }
 
     fn get_slot(&self, number: u64) -> MixingSlot {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::work::Work;
 use qcf_protocol::{
-    LogId, Record,
+    Digest, LogId, Record,
     mixing::{
         EnvelopeContent, MixingSlot, SealingSecret, SentSubmission, SlotKey, WORK_LIFETIME_MS,
         WorkBeacon, compute_work_expiry_ms,
@@ -40,6 +40,11 @@ pub struct WorkPool {
     /// With the difficulty, for all of `solutions`.
     terms: Option<(WorkBeacon, u32)>,
     solutions: Vec<(SealingSecret, Work)>,
+    /// The search for the next solution, so that a slow device finishes it over several calls.
+    unfinished: Option<(SealingSecret, WorkState)>,
+    /// The challenge of the search that [`Self::solve_missing`] has copied from the stored pool.
+    #[borsh(skip)]
+    resumed_challenge: Option<Digest>,
 }
 
 /// Slots that are open for long enough, with the work for each envelope of a submission.
@@ -158,31 +163,43 @@ impl SubmissionPlan {
 
 impl WorkPool {
     pub fn is_empty(&self) -> bool {
-        self.solutions.is_empty()
+        self.solutions.is_empty() && self.unfinished.is_none()
     }
 
     /// Adds to this empty pool the solutions that `stored` lacks for `count` envelopes in `slot_keys`. If the
-    /// future is dropped, those that are finished stay.
+    /// future is dropped, its progress stays.
     pub async fn solve_missing(
         &mut self,
-        stored: &Self,
+        stored: Self,
         terms: &FreshTerms,
         slot_keys: &[SlotKey],
         mut count: usize,
     ) {
-        if stored.is_valid(terms, slot_keys) {
+        if !stored.is_empty() && stored.is_valid(terms, slot_keys) {
             self.terms = stored.terms;
             count = count.saturating_sub(stored.solutions.len());
+            self.resumed_challenge = stored.find_unfinished_challenge();
+            self.unfinished = stored.unfinished.filter(|_| count > 0);
         }
         self.fill(terms, slot_keys, count, drop).await;
     }
 
     /// Takes the result of [`Self::solve_missing`].
-    pub fn merge(&mut self, other: Self) {
-        match self.terms == other.terms {
-            true => self.solutions.extend(other.solutions),
-            false => *self = other,
+    pub fn merge(&mut self, mut other: Self) {
+        // A concurrent call may have finished the resumed search, and its secret seals one envelope only.
+        let resumed_challenge = other.resumed_challenge.take();
+        if resumed_challenge.is_some() && resumed_challenge != self.find_unfinished_challenge() {
+            return;
         }
+        if self.terms == other.terms {
+            other.solutions.splice(..0, self.solutions.drain(..));
+        }
+        *self = other;
+    }
+
+    fn find_unfinished_challenge(&self) -> Option<Digest> {
+        let ((beacon, _), (secret, _)) = self.terms.as_ref().zip(self.unfinished.as_ref())?;
+        Some(beacon.compute_challenge(&secret.get_point()))
     }
 
     /// Takes the work for `shape` in `slot_keys`, if it has all of it, and that stays valid for as long as the
@@ -225,13 +242,18 @@ impl WorkPool {
         let (beacon, difficulty) =
             *self.terms.get_or_insert((terms.get_beacon(), get_max_difficulty(slot_keys)));
         for index in self.solutions.len()..count {
-            let secret = SealingSecret::generate(&mut rand::rng());
+            let (secret, saved_state) = self.unfinished.get_or_insert_with(|| {
+                (SealingSecret::generate(&mut rand::rng()), WorkState::default())
+            });
+            let state = saved_state.clone();
             let challenge = beacon.compute_challenge(&secret.get_point());
             let report_state = |state: &WorkState| {
+                saved_state.clone_from(state);
                 let percent_sum = 100 * index + usize::from(state.estimate_percent(difficulty));
                 on_progress((percent_sum / count) as u8);
             };
-            let work = solve_work_in_random_order(challenge, difficulty, report_state).await;
+            let work = solve_work_in_random_order(challenge, difficulty, state, report_state).await;
+            let (secret, _) = self.unfinished.take().expect("the search has started");
             self.solutions.push((secret, work.expect("a valid difficulty has a solution")));
         }
     }
@@ -258,5 +280,25 @@ fn check_slot_ends(slot_keys: &[SlotKey], max_end_ms: u64) -> Result<(), Refusal
     match slot_keys.last().map(|slot_key| slot_key.slot.end_ms).filter(|it| *it > max_end_ms) {
         Some(end_ms) => Err(Refusal::NoOffer(OfferError::TooLate { end_ms, max_end_ms })),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_that_two_calls_have_resumed_yields_one_solution() {
+        let terms = Some((WorkBeacon { number: 1, digest: Digest([1; 32]) }, 8));
+        let secret = borsh::to_vec(&SealingSecret::generate(&mut rand::rng())).unwrap();
+        let load_secret = || borsh::from_slice::<SealingSecret>(&secret).unwrap();
+        let unfinished = Some((load_secret(), WorkState::default()));
+        let mut stored = WorkPool { terms, unfinished, ..WorkPool::default() };
+        let resumed_challenge = stored.find_unfinished_challenge();
+        for _ in 0..2 {
+            let solutions = vec![(load_secret(), Work([0, 1, 2, 3]))];
+            stored.merge(WorkPool { terms, solutions, unfinished: None, resumed_challenge });
+        }
+        assert_eq!((stored.solutions.len(), stored.unfinished.is_none()), (1, true));
     }
 }

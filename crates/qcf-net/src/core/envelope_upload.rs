@@ -48,6 +48,11 @@ impl FreshTerms {
         self.terms.get_revocations()
     }
 
+    /// The batches of every earlier slot are appended or abandoned.
+    pub fn get_first_unfinished_slot(&self) -> u64 {
+        self.terms.get_view().get_view().first_unfinished_batch.slot
+    }
+
     pub fn has_key(&self) -> bool {
         !self.terms.get_view().get_view().keys.is_empty()
     }

@@ -70,14 +70,15 @@ pub async fn resume_work(
     run_rounds(challenge, difficulty, CounterOrder::Ascending, state, on_progress).await
 }
 
-/// Like [`resume_work`] from the start, with random counters. The result does not show the number of
+/// Like [`resume_work`], with random counters. The result does not show the number of
 /// evaluations, so the duration gives the device's speed only with an error of 50%.
 pub(super) async fn solve_work_in_random_order(
     challenge: Digest,
     difficulty: u32,
+    state: WorkState,
     on_progress: impl FnMut(&WorkState),
 ) -> Option<Work> {
-    run_rounds(challenge, difficulty, CounterOrder::Random, WorkState::default(), on_progress).await
+    run_rounds(challenge, difficulty, CounterOrder::Random, state, on_progress).await
 }
 
 async fn run_rounds(
@@ -150,7 +151,9 @@ mod tests {
     #[tokio::test]
     async fn work_in_random_order_is_valid_and_does_not_show_its_evaluation_count() {
         let challenge = Digest([1; 32]);
-        let solve = async || solve_work_in_random_order(challenge, DIFFICULTY, |_| {}).await;
+        let solve = async || {
+            solve_work_in_random_order(challenge, DIFFICULTY, WorkState::default(), |_| {}).await
+        };
         let (first, second) = (solve().await.unwrap(), solve().await.unwrap());
         assert!(first.verify(&challenge, DIFFICULTY) && second.verify(&challenge, DIFFICULTY));
         assert!(first != second && first.0[SOLUTION_COUNT - 1] > 1 << 20, "{first:?}");

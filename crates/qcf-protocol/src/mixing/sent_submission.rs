@@ -94,6 +94,12 @@ impl SentSubmission {
         Ok(Self { acceptance: Some((verified.get_batches().to_vec(), acceptance)), ..self.clone() })
     }
 
+    /// Returns the number of the key of the first envelope, which only an acceptance has.
+    pub fn find_first_key_number(&self) -> Option<u64> {
+        let proof = self.acceptance.as_ref()?.1.envelopes.first()?;
+        super::StoredEnvelope::decode(&proof.page.records).map(|envelope| envelope.key_number)
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.acceptance.is_some()
     }

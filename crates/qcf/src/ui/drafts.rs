@@ -6,7 +6,7 @@ use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use qcf_client::{
     Address, Client, Digest, Draft, DraftConflict, DraftStatus, Error, InputError, Outcome,
-    QueueReport, Recipient, SendOptions, SendProgress, blocking::run_blocking,
+    QueueReport, QueueState, Recipient, SendOptions, SendProgress, blocking::run_blocking,
     explanation::describe_outcome,
 };
 
@@ -175,6 +175,13 @@ impl App {
         draft_id: Digest,
     ) -> Result<Option<DraftStatus>, PageError> {
         self.use_profile(move |profile| Ok(profile.get_draft_status(&draft_id)?)).await
+    }
+
+    pub(super) async fn load_queue_state(
+        &self,
+        draft_id: Digest,
+    ) -> Result<Option<QueueState>, PageError> {
+        self.use_profile(move |profile| Ok(profile.get_queue_state(&draft_id)?)).await
     }
 
     pub(super) async fn load_sent_draft(

@@ -54,6 +54,7 @@ async function postDraft() {
     counter.className = response.headers.get("qcf-note-tone");
     showCharacterCount();
   }
+  if (response.headers.has("qcf-is-dequeued")) showProblem("dequeued", true);
   const isSaved = response.ok || response.status === STATUS_CONFLICT;
   if (isSaved && text !== savedText) document.getElementById("invalid")?.classList.add("outdated");
   if (isSaved) savedText = text;

@@ -53,8 +53,7 @@ struct App {
     polling: Polling,
     registration: Registration,
     drafts: Drafts,
-    /// What the last sync of this page has done, in sentences.
-    sync_result: parking_lot::Mutex<Option<String>>,
+    sync_result: parking_lot::Mutex<Option<pages::SyncResult>>,
     searches: Searches,
     message_lists: MessageLists,
     edited_pages: EditedPages,

@@ -38,6 +38,10 @@ pub struct PageUpdates {
     waiting_pages: Semaphore,
 }
 
+/// Marks a page that only a browser refreshes. Any other client takes `Refresh` to mean that a call is running.
+#[derive(Clone)]
+pub struct IdlePage;
+
 #[derive(Deserialize)]
 struct WaitQuery {
     shown_version: u64,
@@ -82,7 +86,10 @@ pub async fn update_on_change(app: State<Arc<App>>, request: Request, next: Next
     let Ok(Query(WaitQuery { shown_version })) = Query::try_from_uri(request.uri()) else {
         let accepted_types = request.headers().get(ACCEPT).and_then(|it| it.to_str().ok());
         let is_browser = accepted_types.is_some_and(|types| types.contains("text/html"));
-        let response = next.run(request).await;
+        let mut response = next.run(request).await;
+        if !is_browser && response.extensions().get::<IdlePage>().is_some() {
+            response.headers_mut().remove(REFRESH);
+        }
         return if is_browser { updates.replace_header(response, link).await.0 } else { response };
     };
     let (permit, (parts, _)) = (updates.waiting_pages.try_acquire(), request.into_parts());

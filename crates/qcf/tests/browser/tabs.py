@@ -511,6 +511,72 @@ def check_prepared_send_ends_at_accepted(browser: Browser) -> None:
         expect(page.locator("main")).not_to_contain_text("may not have arrived")
 
 
+def queue_note(page: Page, note: str) -> None:
+    page.locator("#address").fill(ADDRESS)
+    page.locator("#note").fill(note)
+    page.get_by_role("button", name="Queue", exact=True).click()
+    expect(page.get_by_role("status")).to_contain_text("Queued.")
+
+
+def open_stale_tab(browser: Browser, url: str) -> Page:
+    """Returns a tab that never learns of a change, like one that was opened just before it."""
+    page = open_tab(browser, url)
+    page.route("**/refresh.js", lambda route: route.abort())
+    return page
+
+
+def check_cancel_follows_the_note_that_replaced_it(browser: Browser) -> None:
+    with launch_ui() as url:
+        first = open_stale_tab(browser, url + "write")
+        queue_note(first, "queued twice")
+        queue_note(open_tab(browser, url + "write"), "queued twice")
+        first.get_by_role("button", name="Cancel and delete").click()
+        first.wait_for_load_state()
+        assert "queued twice" not in list_draft_notes()
+        expect(first.get_by_role("status")).to_contain_text("The send is cancelled")
+
+
+def check_cancel_keeps_the_edit_of_another_tab(browser: Browser) -> None:
+    with launch_ui() as url:
+        first = open_stale_tab(browser, url + "write")
+        first.locator("#address").fill(ADDRESS)
+        first.locator("#note").fill("older text")
+        first.get_by_role("button", name="Save draft").click()
+        expect(first.locator("main")).to_contain_text("The draft is kept")
+        second = open_tab(browser, first.url)
+        queue_note(first, "older text")
+        third = open_tab(browser, first.url)
+        with second.expect_response("**/autosave"):
+            second.locator("#note").fill("newer text")
+        first.get_by_role("button", name="Cancel and delete").click()
+        first.wait_for_load_state()
+        assert "newer text" in list_draft_notes()
+        for page in (first, second, third):
+            expect(page.get_by_text("This note has left the queue")).to_be_visible()
+            expect(page.locator("#note")).to_have_value("newer text")
+
+
+def check_sync_result_says_nothing_of_a_later_note(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_stale_tab(browser, url + "write")
+        queue_note(page, "earlier note")
+        page.get_by_role("button", name="Sync now").click()
+        expect(page.locator("main")).to_contain_text("The sync has")
+        page.goto(url + "write")
+        queue_note(page, "later note")
+        page.goto(url + "sent")
+        assert "The sync has" not in page.locator("main").inner_text()
+
+
+def check_second_tab_asks_while_the_note_is_being_sent(browser: Browser) -> None:
+    with launch_ui() as url, start_paused_send("sent twice"):
+        page = open_tab(browser, url + "write")
+        page.locator("#address").fill(ADDRESS)
+        page.locator("#note").fill("sent twice")
+        page.get_by_role("button", name="Send", exact=True).click()
+        expect(page.locator("main")).to_contain_text("You have sent this note before")
+
+
 def main() -> None:
     chromium_path = shutil.which("chromium")
     assert chromium_path, "chromium is not on PATH"

@@ -93,3 +93,45 @@ fn page_queues_lists_cancels_and_syncs() {
     let page = ui.get(&format!("record?id={}", entries[0]["id"].as_str().unwrap()));
     page.expect(200, "Collect the receipt");
 }
+
+/// journal/bugs/fixed/client/clients-10.md
+#[cfg(target_os = "linux")]
+#[test]
+fn sync_beyond_its_time_budget_reports_no_state_of_the_queue() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    queue_note(&source, REPORTER, "kept");
+    let mut holder = crate::terminal::lock_profile(&source.profile, "IMMEDIATE");
+    let sync = source.run(&["sync", "--time-budget-s", "1"]);
+    holder.wait().unwrap();
+    // An overloaded machine can also miss the timeout of the last read, which is an error.
+    let result: Value = serde_json::from_str(&sync.stdout).unwrap();
+    assert_eq!((&result["upload"], &result["stands_out"]), (&Value::Null, &Value::Null));
+}
+
+/// journal/bugs/fixed/client/history-107.md
+#[test]
+fn accepted_note_stays_accepted_while_its_backup_is_missing() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    queue_note(&source, REPORTER, "accepted");
+    wait_until("a sync has sent the note", || {
+        source.run(&["sync"]).expect_json(0)["upload"]["queued_count"] == 0
+    });
+    cluster.list_relays().iter().for_each(|relay| relay.kill().unwrap());
+    source.run(&["codename"]).expect_json(4);
+    let entry = source.run(&["outbox"]).expect_json(0)["entries"][0].take();
+    assert_eq!((&entry["is_accepted"], &entry["is_backed_up"]), (&json!(true), &json!(false)));
+}
+
+/// journal/bugs/fixed/page/page-106.md
+#[test]
+fn codename_and_wipe_say_that_a_queued_note_waits_for_a_sync() {
+    let cluster = launch_without_relays();
+    let source = cluster.create_client("source");
+    queue_note(&source, REPORTER, "queued");
+    source.run(&["codename"]).expect_json(4);
+    let ui = TestUi::launch(&source);
+    ui.get("codename").expect(200, "A queued note waits for a sync");
+    ui.get("profile").expect(200, "The queue holds 1 note.");
+}

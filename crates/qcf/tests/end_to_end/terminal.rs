@@ -540,7 +540,7 @@ fn outbox_lists_and_warns_under_the_write_lock_of_another_process() {
 
 /// Returns a process that holds a transaction of SQLite's `mode` until its standard input is closed,
 /// which [`Child::wait`] does.
-fn lock_profile(directory: &std::path::Path, mode: &str) -> Child {
+pub fn lock_profile(directory: &std::path::Path, mode: &str) -> Child {
     const SCRIPT: &str = "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1], timeout=60); \
         connection.execute('BEGIN ' + sys.argv[2]); print(flush=True); sys.stdin.read()";
     let mut command = Command::new("python3");

@@ -657,6 +657,21 @@ fn inbox_actions_cover_only_what_was_shown_in_chromium() {
 
 #[cfg(feature = "interop-tests")]
 #[test]
+fn every_tab_shows_the_true_state_of_a_queued_note_in_chromium() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let names = [
+        "cancel_follows_the_note_that_replaced_it",
+        "cancel_keeps_the_edit_of_another_tab",
+        "sync_result_says_nothing_of_a_later_note",
+    ];
+    run_tab_checks(&source, &names);
+    cluster.kill_servers(&[0, 1]);
+    run_tab_checks(&source, &["second_tab_asks_while_the_note_is_being_sent"]);
+}
+
+#[cfg(feature = "interop-tests")]
+#[test]
 fn no_tab_loses_text_or_a_click_in_chromium() {
     let cluster = TestCluster::launch(4);
     cluster.kill_servers(&[0, 1]);

@@ -1,18 +1,38 @@
 //! The upgrade from format version 5.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::work::Work;
 use qcf_protocol::{
     constants::MAX_SLOT_S,
+    mixing::{SealingSecret, WorkBeacon},
     registration::{Claim, MAX_TIME_LEAD_S},
 };
 
 use crate::profile::{
-    Device, Identity, ProfileErrorKind, StorageResult, Transaction,
+    Device, Entry, Identity, ProfileErrorKind, StorageResult, Transaction,
     credential::{EarlierDeviceKey, OwnDevice},
     devices::compute_device_id,
 };
 
+/// `Suffix` is `()` in version 5, and the absent unfinished solution in version 6.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredWork<Suffix> {
+    terms: Option<(WorkBeacon, u32)>,
+    solutions: Vec<(SealingSecret, Work)>,
+    suffix: Suffix,
+}
+
+impl<Suffix: BorshSerialize + BorshDeserialize> Entry for StoredWork<Suffix> {
+    const TABLE: &'static str = "stored_work";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
 pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
-    for step in [bind_device_keys, revoke_earlier_senders] {
+    for step in
+        [bind_device_keys, revoke_earlier_senders, extend_stored_work, add_undelivered_notes]
+    {
         match step(transaction) {
             // A damaged row fails only the calls that read it, as it did before.
             Err(ProfileErrorKind::Damaged(_)) => {}
@@ -58,4 +78,15 @@ fn revoke_earlier_senders(transaction: &Transaction) -> StorageResult<()> {
         let generation = list.get_generation_by_network_id(&network_id, sender);
         generation.is_some_and(|it| sent_s < it.time_s.into())
     })
+}
+
+fn extend_stored_work(transaction: &Transaction) -> StorageResult<()> {
+    if let Some(StoredWork::<()> { terms, solutions, .. }) = transaction.get(&())? {
+        transaction.put(&StoredWork { terms, solutions, suffix: None::<()> })?;
+    }
+    Ok(())
+}
+
+fn add_undelivered_notes(transaction: &Transaction) -> StorageResult<()> {
+    transaction.add_undelivered_notes()
 }

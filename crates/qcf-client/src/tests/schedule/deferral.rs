@@ -99,6 +99,17 @@ async fn relay_defers_every_second_sync_at_most_and_no_fetch() {
     assert_eq!(fetched.freshness, Freshness::Fresh);
 }
 
+/// journal/bugs/fixed/client/clients-4.md
+#[tokio::test(start_paused = true)]
+async fn fetch_between_two_syncs_allows_no_second_deferral() {
+    let (simulation, ada) = create_user().await;
+    for _ in 0..2 {
+        assert!(run_sync(&simulation, &ada).await.is_deferred());
+        ada.fetch_fresh().await;
+        assert!(run_sync(&simulation, &ada).await.upload.unwrap().is_confirmed);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn sync_within_a_day_of_a_deadline_by_the_device_clock_is_not_deferrable() {
     let (_, ada) = create_user().await;

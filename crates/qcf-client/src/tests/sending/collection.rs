@@ -24,6 +24,21 @@ async fn sync_collects_a_receipt_once_it_is_due_and_says_when_that_is() {
     assert_eq!((report.finished_sends.len(), report.completeness.next_collection_ms), (1, None));
 }
 
+/// journal/bugs/fixed/client/clients-13.md
+#[tokio::test(start_paused = true)]
+async fn lost_acceptance_of_a_long_note_is_collected_after_its_first_slot() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let draft = create_draft(&crate::tests::note_parts::create_long_text(1000));
+    simulation.set_mixing_behavior(MixingBehavior::RejectUpload(Rejection::NoQuorum));
+    let (options, stop) =
+        (SendOptions::default().with_several_records(), sleep(Duration::from_secs(10)));
+    assert!(!user.send_with_options(&draft, &options, stop).await.unwrap().is_accepted);
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
+    simulation.advance_time(2 * u64::from(SLOT_S) * 1000);
+    assert!(matches!(resolve_status(&user).await, SendStatus::Accepted(_)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn sync_without_a_quorum_leaves_a_receipt_to_the_outbox() {
     let simulation = Simulation::new(4);

@@ -24,7 +24,7 @@ use crate::{
     describe::{
         describe_completeness, describe_deadline, describe_log, format_short_id, format_time,
     },
-    describe_send::describe_upload,
+    describe_send::{UNKNOWN_UPLOAD_TEXT, describe_queue_failures, describe_upload},
     outcome::{CommandResult, Exit, Format, Report, print_warning, write_line},
     progress::Progress,
     runtime::block_on,
@@ -85,7 +85,12 @@ pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
         let mut download = encode_download(report);
         download["next_sync_ms"] = report.completeness.get_next_sync_ms().into();
         download["is_deferred"] = report.is_deferred().into();
-        let upload = report.upload.clone().unwrap_or_default();
+        let Some(upload) = &report.upload else {
+            print_warning(UNKNOWN_UPLOAD_TEXT);
+            (download["stands_out"], download["upload"]) = (Value::Null, Value::Null);
+            return download;
+        };
+        describe_queue_failures(upload).for_each(print_warning);
         upload.differences.iter().for_each(print_warning);
         let encode_rejection =
             |(id, error): &(_, InputError)| json!({ "draft_id": id, "reason": error.to_string() });
@@ -96,6 +101,7 @@ pub fn run_sync(arguments: SyncArguments, format: Format) -> CommandResult {
             "queued_count": upload.queued_count,
             "delay": upload.delay,
             "rejected_drafts": Vec::from_iter(upload.rejected_drafts.iter().map(encode_rejection)),
+            "possibly_lost_ids": upload.possibly_lost_ids,
         });
         download
     })

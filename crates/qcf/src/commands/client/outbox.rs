@@ -3,7 +3,7 @@
 use clap::Args;
 use qcf_client::{
     Address, BackupStatus, Client, Digest, Draft, DraftStatus, Error, Network, OutboxEntry,
-    Profile, ProfileError, ProfileErrorKind, Recipient, SearchResult, SendStatus,
+    Profile, ProfileError, ProfileErrorKind, QueueState, Recipient, SearchResult, SendStatus,
     explanation::{
         SAVED_COPY_TEXT, describe_entry, describe_search_result, describe_status, get_status_name,
     },
@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     describe::{encode_session_key, format_short_id},
+    describe_send::describe_dequeued_draft,
     outcome::{CommandError, CommandResult, Report, print_warning},
     progress::Progress,
     runtime::block_on,
@@ -45,6 +46,7 @@ struct EntryDetails {
     /// Replaces the explanation of the status.
     explanation: Option<String>,
     search_result: Option<SearchResult>,
+    is_uploading_in_queue: bool,
 }
 
 pub fn run(arguments: Arguments) -> CommandResult {
@@ -70,18 +72,12 @@ pub fn run(arguments: Arguments) -> CommandResult {
     let restored = client.get_profile().list_restored_requests().map_err(convert_error)?;
     let lines = String::from_iter(restored.iter().map(|it| format_sent_note(it) + "\n")) + &lines;
     let drafts = client.get_profile().list_drafts_with_sending_flag().map_err(convert_error)?;
-    let queued_drafts = client.get_profile().list_queued_drafts().map_err(convert_error)?;
     let render_with_copy = |(draft, is_sending): &(Draft, bool)| {
         let has_saved_copy = client.get_profile().has_saved_copy(draft).map_err(convert_error)?;
         let is_unanswerable =
             client.get_profile().is_unanswerable_reply(draft).map_err(convert_error)?;
-        Ok(render_draft(
-            draft,
-            *is_sending,
-            queued_drafts.contains(draft),
-            has_saved_copy,
-            is_unanswerable,
-        ))
+        let queue_state = client.get_profile().get_queue_state(&draft.id).map_err(convert_error)?;
+        Ok(render_draft(draft, *is_sending, queue_state, has_saved_copy, is_unanswerable))
     };
     let (drafts_json, draft_lines): (Vec<_>, String) =
         drafts.iter().map(render_with_copy).collect::<Result<_, CommandError>>()?;
@@ -149,20 +145,28 @@ fn load_details(
         _ => profile.find_resent_copy(&id)?,
     };
     let backup_status = profile.get_backup_status(&id)?;
+    let (is_queued_send, is_uploading) =
+        (profile.is_queued_send(&id)?, matches!(entry.status, SendStatus::Uploading(_)));
     let explanation = match resent_id {
         Some(id) => format!("Its note was sent again, as {}.", format_short_id(&id)),
-        None if entry.status.is_accepted() && profile.is_queued_send(&id)? => {
+        None if is_queued_send && !is_uploading => {
             describe_entry(profile, entry, network)? + " `qcf outbox --collect` does it."
         }
         None => describe_entry(profile, entry, network)?,
     };
-    Ok(EntryDetails { draft, backup_status, explanation: Some(explanation), search_result: None })
+    Ok(EntryDetails {
+        draft,
+        backup_status,
+        explanation: Some(explanation),
+        search_result: None,
+        is_uploading_in_queue: is_queued_send && is_uploading,
+    })
 }
 
 fn render_draft(
     draft: &Draft,
     is_sending: bool,
-    is_queued: bool,
+    queue_state: Option<QueueState>,
     has_saved_copy: bool,
     is_unanswerable: bool,
 ) -> (Value, String) {
@@ -176,7 +180,8 @@ fn render_draft(
         }
     };
     let short_id = format_short_id(&draft.id);
-    let status = match is_sending {
+    let is_queued = queue_state == Some(QueueState::Waiting);
+    let mut status = match is_sending {
         true => format!("being sent (`qcf delete {short_id}` cancels it)"),
         false if is_queued => format!("queued for `qcf sync` (`qcf delete {short_id}` cancels it)"),
         false if has_saved_copy => {
@@ -189,6 +194,9 @@ fn render_draft(
             format!("not sent (`qcf send --draft {short_id}{}` sends it)", get_named_option(draft))
         }
     };
+    status.extend(
+        queue_state.as_ref().and_then(describe_dequeued_draft).map(|it| format!("\n  {it}")),
+    );
     let text = format!("{}\n  {title}: {status}\n{}\n", draft.id, quote_text(&draft.note, "  | "));
     let json = json!({
         "id": draft.id,
@@ -229,7 +237,8 @@ fn render_entry(entry: &OutboxEntry, details: &EntryDetails, network: &Network) 
     let is_searchable = matches!(entry.status, SendStatus::Unknown | SendStatus::Unresolvable);
     let advice = search_text.clone().or_else(|| is_searchable.then(|| format_search_command(&id)));
     detail.extend(advice.map(|advice| format!("\n  {advice}")));
-    if details.backup_status == Some(BackupStatus::Missing) {
+    // No backup leaves without a note that may return to the queue.
+    if details.backup_status == Some(BackupStatus::Missing) && !details.is_uploading_in_queue {
         detail += "\n  Your codename may not restore it: `qcf codename` backs it up.";
     }
     let title = match is_named {
@@ -250,7 +259,7 @@ fn render_entry(entry: &OutboxEntry, details: &EntryDetails, network: &Network) 
         "id": id,
         "outcome": outcome,
         "final": entry.status.is_final(),
-        "is_accepted": entry.status.is_accepted_with(details.backup_status),
+        "is_accepted": entry.status.is_accepted(),
         "is_backed_up": details.backup_status.map(BackupStatus::is_agreed),
         "search_result": search_text,
         "receipt_due_ms": entry.status.get_pending_receipt().map(|pending| pending.due_ms),

@@ -65,6 +65,7 @@ pub fn format_sent_note(sent: &SentNote) -> String {
         match sent.status {
             Some(SendStatus::Accepted(_)) => "accepted, and awaiting its receipt",
             Some(SendStatus::AcceptedWithoutReceipt) => "accepted",
+            Some(SendStatus::KeyAbandoned(_)) => "possibly lost: see `qcf outbox`",
             Some(SendStatus::Incomplete) => "incomplete: see `qcf outbox`",
             None if sent.is_agreed => "accepted, and restored",
             Some(SendStatus::Uploading(..)) => {

@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
 use qcf_client::{
-    Address, Codename, Error, Freshness, InputError, RestoreReport,
+    Address, Codename, Digest, Error, Freshness, InputError, RestoreReport,
     explanation::{describe_codename, describe_empty_restore, describe_pending_backups},
 };
 use serde::Deserialize;
@@ -53,7 +53,10 @@ pub async fn show_codename(app: AppState) -> PageResult {
     let (true, unfinished) = read_state.await? else {
         return Ok(Redirect::to("profile").into_response());
     };
-    let has_sending_draft = !unfinished.sending_draft_ids.is_empty();
+    let (queued_drafts, queued_count) =
+        app.use_profile(|it| Ok((it.list_queued_drafts()?, it.count_queued_notes()?))).await?;
+    let is_queued = |id: &Digest| queued_drafts.iter().any(|draft| draft.id == *id);
+    let has_sending_draft = !unfinished.sending_draft_ids.iter().all(is_queued);
     let (is_running, unconfirmed) =
         (has_sending_draft || has_running_call, unfinished.unconfirmed_entries);
     let words = app.client.get_codename().await?.to_words();
@@ -68,7 +71,9 @@ pub async fn show_codename(app: AppState) -> PageResult {
     let content = html! {
         .heading { h1 { "Your codename" } }
         p.status role="status" {
-            @if missing_count == 0 && unconfirmed.is_empty() && !is_waiting {
+            @if (queued_count > 0 || !unfinished.sending_draft_ids.is_empty()) && !is_running {
+                (render_badge(Tone::Caution, "Queued")) " A queued note waits for a sync, and the codename restores it only after that. Do not wipe the profile yet: see " a href="sent" { "Sent" } "."
+            } @else if missing_count == 0 && unconfirmed.is_empty() && !is_waiting {
                 (render_badge(Tone::Good, "Ready")) " It restores your anonymous requests. Write it down on paper."
             } @else if missing_count == 0 && !unconfirmed.is_empty() && !has_sending_draft {
                 (render_badge(Tone::Caution, "Unconfirmed")) " There is no receipt for " (unconfirmed.len()) " of your requests, which may not have arrived. Do not wipe the profile yet: see " a href="sent" { "Sent" } "."

@@ -26,6 +26,7 @@ use axum::{
 use qcf_client::Digest;
 use serde::Deserialize;
 
+pub use self::queue::SyncResult;
 use super::{App, layout::PageError, query::Query, unsaved_text};
 
 type AppState = axum::extract::State<Arc<App>>;

@@ -5,6 +5,7 @@ use maud::html;
 use qcf_client::{
     Digest, DraftStatus, Error, InputError, SendProgress, explanation::describe_refusal,
 };
+use serde::Deserialize;
 
 use super::{
     AppState, IdQuery, Query,
@@ -19,6 +20,13 @@ use crate::ui::{
 };
 
 const REFRESH_INTERVAL_S: u64 = 1;
+
+#[derive(Deserialize)]
+pub struct CancellationQuery {
+    /// Whether the draft had been deleted before.
+    #[serde(default)]
+    is_missing: bool,
+}
 
 pub async fn show_progress(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
     let draft = match app.load_draft_status(id).await? {
@@ -80,11 +88,12 @@ pub async fn delete_draft(
             app.drafts.report_change(id);
             return Ok(redirect_to_draft(&id));
         }
-        Ok(deletion) if deletion.cancelled_ids.contains(&id) => "cancelled".to_owned(),
+        Ok(deletion) if !deletion.cancelled_ids.is_empty() => "cancelled".to_owned(),
         // The send has been refused since its page was shown.
-        Ok(deletion) if deletion.deleted_ids.contains(&id) && form.has_field("is_cancellation") => {
+        Ok(deletion) if !deletion.deleted_ids.is_empty() && form.has_field("is_cancellation") => {
             "cancelled".to_owned()
         }
+        Ok(_) if form.has_field("is_cancellation") => "cancelled?is_missing=true".to_owned(),
         Ok(_) => "write".to_owned(),
         Err(Error::Input(InputError::DraftAlreadySent { record_id })) => {
             format!("record?id={record_id}&is_too_late=true")
@@ -94,12 +103,20 @@ pub async fn delete_draft(
     Ok(Redirect::to(&location).into_response())
 }
 
-pub async fn show_cancellation(app: AppState) -> PageResult {
+pub async fn show_cancellation(
+    app: AppState,
+    Query(query): Query<CancellationQuery>,
+) -> PageResult {
     let content = html! {
         .heading { h1 { "Write" } }
         .card.empty role="status" {
-            h2 { "The send is cancelled" }
-            p { "The note is deleted, and has not left this device. " a href="write" { "Write another request" } "." }
+            @if query.is_missing {
+                h2 { "Nothing was left to cancel" }
+                p { "This note had been deleted or replaced already. " a href="sent" { "Sent" } " lists what is queued and what has left this device." }
+            } @else {
+                h2 { "The send is cancelled" }
+                p { "The note is deleted, and has not left this device. " a href="write" { "Write another request" } "." }
+            }
         }
     };
     app.render_page(Section::Write, content).await

@@ -236,7 +236,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                     dt { "Id" } dd { code { (id) } }
                 }
             }
-            @if shown.is_queued_send && entry.status.is_accepted() { (render_action(&format!("collect?id={id}"), "Collect the receipt")) }
+            @if shown.is_queued_send && !matches!(entry.status, SendStatus::Uploading(_)) { (render_action(&format!("collect?id={id}"), "Collect the receipt")) }
             @if receipt.is_some() { a.button.secondary href={ "receipt?id=" (id) } { "Download the receipt" } }
         }
         (render_delete_form(&format!("delete-record?id={id}"), &[&[consequence], &warnings[..]].concat().join(" ")))

@@ -5,7 +5,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use maud::{Markup, html};
-use qcf_client::{Digest, Error, Profile, ProfileError, ProfileErrorKind, SendStatus};
+use qcf_client::{Digest, Error, Profile, ProfileError, ProfileErrorKind, QueueState, SendStatus};
 
 use super::AppState;
 use crate::{
@@ -22,6 +22,7 @@ const UNREADABLE_FIELD: &str = "unreadable";
 /// What a wipe would destroy before it has reached the network.
 struct PendingText {
     draft_ids: Vec<Digest>,
+    queued_ids: Vec<Digest>,
     /// The drafts of the notes that the network has not accepted yet.
     undelivered_ids: Vec<Digest>,
     /// The other records that have no receipt.
@@ -77,6 +78,9 @@ pub async fn render_wipe_form(app: &AppState, is_open: bool) -> Result<Markup, P
     Ok(html! {
         details.card open[is_open] {
             summary { "Wipe this profile" }
+            @if !pending.queued_ids.is_empty() {
+                p { strong { "The queue holds " (count_notes(&pending.queued_ids, "note")) ". If you wipe now, that is never sent: sync until Sent says Accepted." } }
+            }
             @if !pending.undelivered_ids.is_empty() {
                 p { strong { "This device is still sending " (count_notes(&pending.undelivered_ids, "note")) ". If you wipe now, that is lost and may never arrive: wait until Sent says Accepted." } }
             }
@@ -118,10 +122,14 @@ impl PendingText {
     /// Reads in the order in which a send advances, so that it misses none.
     fn load(profile: &Profile) -> Result<Self, Error> {
         let (mut draft_ids, mut undelivered_ids) = (Vec::new(), Vec::new());
+        let mut queued_ids = Vec::new();
         let refused_drafts = profile.list_refused_drafts()?.into_iter().map(|draft| (draft, false));
         for (draft, is_sending) in refused_drafts.chain(profile.list_drafts_with_sending_flag()?) {
             match is_sending {
                 true => undelivered_ids.push(draft.id),
+                false if profile.get_queue_state(&draft.id)? == Some(QueueState::Waiting) => {
+                    queued_ids.push(draft.id)
+                }
                 false => draft_ids.extend((!draft.note.trim().is_empty()).then_some(draft.id)),
             }
         }
@@ -135,13 +143,14 @@ impl PendingText {
         unconfirmed.retain(|entry| !matches!(entry.status, SendStatus::Uploading(..)));
         let unconfirmed_ids = unconfirmed.iter().map(|entry| entry.get_id()).collect();
         let missing_backup_ids = profile.list_missing_backups()?;
-        Ok(Self { draft_ids, undelivered_ids, unconfirmed_ids, missing_backup_ids })
+        Ok(Self { draft_ids, queued_ids, undelivered_ids, unconfirmed_ids, missing_backup_ids })
     }
 
     /// Returns one name of a form field for each fact that the warning covers.
     fn list_fields(&self) -> impl Iterator<Item = String> {
         let groups = [
             ("draft", &self.draft_ids),
+            ("queued", &self.queued_ids),
             ("undelivered", &self.undelivered_ids),
             ("unconfirmed", &self.unconfirmed_ids),
             ("backup", &self.missing_backup_ids),

@@ -2,12 +2,13 @@
 //! of the text, and never post it again.
 
 use axum::{
+    Extension,
     http::StatusCode,
     response::{IntoResponse, Redirect, Response},
 };
 use maud::{Markup, html};
 use qcf_client::{
-    Address, Digest, Draft, DraftStatus, Message, MessageKind, NoteSize, Recipient,
+    Address, Digest, Draft, DraftStatus, Message, MessageKind, NoteSize, QueueState, Recipient,
     explanation::SAVED_COPY_TEXT,
 };
 use serde::Deserialize;
@@ -19,20 +20,23 @@ use super::{
     sending::redirect_by_status,
 };
 use crate::{
-    describe_send::NAMED_REQUEST_WARNING,
+    describe_send::{NAMED_REQUEST_WARNING, describe_dequeued_draft},
     ui::{
         drafts::{Feedback, Post},
         form::{PostedForm, TRUNCATION_WARNING},
         format::{render_address, render_line, render_note},
         layout::{
-            PageError, PageResult, Section, Tone, find_section_link, render_banner,
-            render_delete_box, render_typed_text,
+            PageError, PageResult, Section, Tone, add_refresh_header, find_section_link,
+            render_banner, render_delete_box, render_typed_text,
         },
+        refresh::IdlePage,
     },
 };
 
 /// The characters of a draft that its entry in the list shows.
 const PREVIEW_LENGTH: usize = 256;
+/// A sync, another tab or a command can take a note out of the queue at any time.
+const QUEUED_REFRESH_INTERVAL_S: u64 = 2;
 
 #[derive(Deserialize)]
 pub struct DraftQuery {
@@ -52,9 +56,20 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
             return app.render_page(Section::Write, render_sent_draft(&record_id)).await;
         }
         Some(DraftStatus::Sending(_)) => return Ok(redirect_by_status(&id, status.as_ref())),
-        Some(DraftStatus::Deleted) => return Ok(redirect_to_draft(&Draft::generate_id())),
+        Some(DraftStatus::Deleted) => {
+            return Ok(redirect_to_draft(&match app.load_queue_state(id).await? {
+                Some(QueueState::Replaced { successor_id }) => successor_id,
+                _ => Draft::generate_id(),
+            }));
+        }
         Some(DraftStatus::Unsent(draft)) if queued_drafts.contains(&draft) => {
-            return app.render_page(Section::Sent, render_queued_draft(&app, &draft)).await;
+            let response =
+                app.render_page(Section::Sent, render_queued_draft(&app, &draft)).await?;
+            return Ok((
+                Extension(IdlePage),
+                add_refresh_header(response, QUEUED_REFRESH_INTERVAL_S),
+            )
+                .into_response());
         }
         Some(DraftStatus::Unsent(draft)) => draft,
         None => {
@@ -79,8 +94,8 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
     app.render_page(Section::Write, content).await
 }
 
-/// The headers name the draft that has stored the text, and have its counter. The body says why the draft is
-/// a new one.
+/// The headers name the draft that has stored the text, and have its counter and whether it has left the
+/// queue. The body says why the draft is a new one.
 pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
     let post = parse_post(&form);
     let (draft, version) = (post.draft.clone(), post.draft.get_version());
@@ -97,7 +112,10 @@ pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
     let counter = measure_draft(&app, draft).await.ok().map(|size| {
         [("qcf-note-size", size.to_string()), ("qcf-note-tone", get_counter_tone(size).to_owned())]
     });
-    Ok((status, headers, counter, conflict.unwrap_or_default()).into_response())
+    let queue_state = app.load_queue_state(id).await.ok().flatten();
+    let is_dequeued =
+        (queue_state == Some(QueueState::Edited)).then_some([("qcf-is-dequeued", "true")]);
+    Ok((status, headers, counter, is_dequeued, conflict.unwrap_or_default()).into_response())
 }
 
 pub async fn send_form(app: AppState, form: PostedForm) -> Response {
@@ -191,6 +209,8 @@ async fn render_form(
 ) -> Result<Markup, PageError> {
     let size = measure_draft(app, draft.clone()).await?;
     let feedback = app.drafts.get_feedback(&draft.id);
+    let dequeued_text =
+        app.load_queue_state(draft.id).await?.as_ref().and_then(describe_dequeued_draft);
     let is_follow_up = answered.is_some_and(|message| message.get_request_id().is_some());
     Ok(html! {
         @if let Some(warning) = app.client.get_privacy_warning() {
@@ -198,6 +218,9 @@ async fn render_form(
         }
         @if answered.is_some_and(|message| message.is_answered) && !draft.note.is_empty() {
             p.banner.caution role="note" { "You have already replied to this message. This draft has not been sent, and would be one more reply." }
+        }
+        p.banner.caution #dequeued role="alert" hidden[dequeued_text.is_none()] {
+            (dequeued_text.or_else(|| describe_dequeued_draft(&QueueState::Edited)).unwrap_or_default())
         }
         form.card #editor method="post" action="write" autocomplete="off" {
             input type="hidden" name="draft_id" value=(draft.id);
@@ -317,14 +340,17 @@ async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, Pag
         }
         _ => false,
     };
+    let is_dequeued = app.load_queue_state(draft_id).await?.is_some();
     Ok(match &app.drafts.get_feedback(&draft_id) {
         None | Some(Feedback::Refused(_)) if has_saved_copy => {
             render_banner(Tone::Caution, &format!("Not sent. {SAVED_COPY_TEXT}"))
         }
-        None if failed_drafts.iter().any(|draft| draft.id == draft_id) => render_banner(
-            Tone::Caution,
-            "Not sent. The last send was refused or interrupted before the note left this device, so it is safe to send again.",
-        ),
+        None if !is_dequeued && failed_drafts.iter().any(|draft| draft.id == draft_id) => {
+            render_banner(
+                Tone::Caution,
+                "Not sent. The last send was refused or interrupted before the note left this device, so it is safe to send again.",
+            )
+        }
         None => html! {},
         Some(Feedback::DraftSaved) => {
             render_banner(Tone::Neutral, "The draft is kept on this device. Nothing was sent.")

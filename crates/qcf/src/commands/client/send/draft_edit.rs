@@ -80,6 +80,7 @@ pub fn find_draft(profile: &Profile, prefix: &str) -> Result<DraftEdit, CommandE
     let sent_draft = get_sent_draft(id)?.ok_or_else(|| convert_error(InputError::UnknownId))?;
     match profile.get_outbox_entry(&id).map_err(convert_error)?.map(|entry| entry.status) {
         Some(SendStatus::Saved(_)) => return Ok(sent_draft.into()),
+        Some(SendStatus::KeyAbandoned(_)) => {}
         Some(status) if status.awaits_manifest() => {
             let error = InputError::DraftAlreadySent { record_id: id };
             return Err(CommandError::bad_input(anyhow!("{error}. `qcf outbox` shows its state.")));

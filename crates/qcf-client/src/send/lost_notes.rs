@@ -1,0 +1,115 @@
+//! Finds the notes of syncs that may not have arrived, without any request.
+//!
+//! No sync asks for a receipt. But the terms of every sync say which batches have finished, and the network's
+//! parameters say which keys are abandoned. See journal/bugs/fixed/client/abandon-1.md.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_protocol::{Digest, Network};
+
+use super::{Draft, OutboxEntry, SendStatus, queue::QueuedSend, status::SendEvent};
+use crate::profile::{Entry, StorageResult, Transaction};
+
+/// The outbox entry `id` of a sync, until a sync has seen its batches finished.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct UndeliveredNote {
+    pub id: Digest,
+    /// That of its first envelope, which is the lowest.
+    pub key_number: u64,
+    pub last_slot: u64,
+}
+
+/// The id of an outbox entry that every sync reports, until it is saved, deleted or sent again.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LostNote(Digest);
+
+impl Entry for UndeliveredNote {
+    const TABLE: &'static str = "undelivered_note";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.id
+    }
+}
+
+impl Entry for LostNote {
+    const TABLE: &'static str = "lost_note";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.0
+    }
+}
+
+impl Transaction<'_> {
+    /// Marks the accepted notes whose key `network` has abandoned. Any other note is delivered if it precedes
+    /// `first_unfinished_slot`, which is from a checkpoint that is no later than `network`, or 0.
+    pub(crate) fn check_undelivered_notes(
+        &self,
+        network: &Network,
+        first_unfinished_slot: u64,
+    ) -> StorageResult<()> {
+        let min_key_number = network.get_config().parameters.min_key_number.into();
+        for UndeliveredNote { id, key_number, last_slot } in self.list()? {
+            let is_abandoned = key_number < min_key_number;
+            if is_abandoned {
+                match self.get::<OutboxEntry>(&id)?.map(|entry| entry.status) {
+                    // The manifests of its first slot decide first.
+                    Some(SendStatus::Uploading(_)) => continue,
+                    _ => self.mark_note_lost(id, SendEvent::KeyAbandoned)?,
+                }
+            }
+            if is_abandoned || last_slot < first_unfinished_slot {
+                self.delete::<UndeliveredNote>(&id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies `event` to entry `id`, and has later syncs report it.
+    pub(super) fn mark_note_lost(&self, id: Digest, event: SendEvent) -> StorageResult<()> {
+        self.apply_event(&id, event)?;
+        self.put(&LostNote(id))
+    }
+
+    pub(super) fn list_possibly_lost_ids(&self) -> StorageResult<Vec<Digest>> {
+        let mut ids = Vec::new();
+        for LostNote(id) in self.list()? {
+            let entry = self.get::<OutboxEntry>(&id)?;
+            ids.extend(entry.filter(|entry| !entry.status.is_accepted()).map(|_| id));
+        }
+        Ok(ids)
+    }
+
+    /// Ends the report of the entries whose note the user sends again as `draft`.
+    pub(super) fn dismiss_lost_copies(&self, draft: &Draft) -> StorageResult<()> {
+        for LostNote(id) in self.list()? {
+            let sent = self.get_sent_draft(&id)?.map(|sent| sent.draft);
+            if sent.is_none_or(|sent| sent.id == draft.id || sent.has_same_text(draft)) {
+                self.delete::<LostNote>(&id)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete_lost_note(&self, id: &Digest) -> StorageResult<()> {
+        self.delete::<LostNote>(id).map(drop)
+    }
+
+    /// Format version 5 has no [`UndeliveredNote`]. A note without an acceptance may have any key.
+    pub(crate) fn add_undelivered_notes(&self) -> StorageResult<()> {
+        for QueuedSend(id) in self.list()? {
+            let entry = self.get::<OutboxEntry>(&id)?;
+            if let Some(sent) =
+                entry.and_then(|entry| entry.status.get_pending_receipt()?.load_submission())
+            {
+                let key_number = sent.find_first_key_number().unwrap_or_default();
+                self.put(&UndeliveredNote {
+                    id,
+                    key_number,
+                    last_slot: sent.get_last_slot().number,
+                })?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,228 @@
+//! What deletions, backups, copies and abandoned keys do to a queued note.
+
+use std::{fs, time::Duration};
+
+use tokio::time::sleep;
+
+use super::{
+    SLOT_MS, SYNC_INTERVAL_MS, count_envelope_uploads, create_costly_simulation, create_long_note,
+    create_simulation, empty_queue, queue, record_sync, run_sync, sync_later,
+};
+use crate::{
+    Client, Draft, Error, InputError, Profile, QueueDelay, QueueState, Recipient, SendOptions,
+    SendStatus,
+    tests::{
+        simulated_mixing::MixingBehavior,
+        simulation::{Call, Simulation},
+        user::{DAY_MS, User, create_draft, create_note, get_ada, list_notes},
+    },
+};
+
+/// Leaves the first queued note sealed, and lets no server get it.
+async fn lose_upload(simulation: &Simulation, client: &Client) {
+    simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+    assert!(!run_sync(client).await.upload.unwrap().is_confirmed);
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
+}
+
+/// journal/bugs/fixed/client/clients-2.md
+#[tokio::test(start_paused = true)]
+async fn queued_follow_up_outlasts_its_reply_and_its_request() {
+    for (deletes_request, is_uploading) in [(false, false), (true, false), (false, true)] {
+        let simulation = create_simulation();
+        let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+        let request_id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+        ada.fetch_fresh().await;
+        let _ = ada.reply(&request_id, &create_note("When?")).await.unwrap();
+        let reply_id = run_sync(&source).await.messages[0].id;
+        queue(&source, &Draft::new(Recipient::SenderOf { request_id: reply_id }, "Friday"));
+        if is_uploading {
+            lose_upload(&simulation, &source).await;
+        }
+        source.get_profile().delete(if deletes_request { &request_id } else { &reply_id }).unwrap();
+        empty_queue(&simulation, &source).await;
+        let report = ada.fetch_fresh().await;
+        assert_eq!(list_notes(&report), ["Friday"]);
+        assert!(report.messages[0].is_follow_up);
+    }
+}
+
+/// journal/bugs/fixed/client/clients-7.md
+#[tokio::test(start_paused = true)]
+async fn no_backup_leaves_for_a_note_that_may_return_to_the_queue() {
+    let simulation = create_simulation();
+    let source = User::new(&simulation);
+    let codename = source.get_codename().await.unwrap();
+    let draft = create_draft("cancelled");
+    queue(&source, &draft);
+    lose_upload(&simulation, &source).await;
+    assert_eq!(source.back_up_requests().await.unwrap().len(), 1);
+    assert!(!simulation.take_calls().iter().any(Call::is_upload));
+    sync_later(&simulation, &source).await;
+    assert_eq!(source.get_profile().delete(&draft.id).unwrap().cancelled_ids, [draft.id].into());
+    let restored = User::new(&simulation);
+    restored.restore_requests(&get_ada(), &codename).await.unwrap();
+    assert!(restored.get_profile().list_restored_requests().unwrap().is_empty());
+}
+
+/// journal/bugs/fixed/page/page-102.md
+#[tokio::test(start_paused = true)]
+async fn each_id_of_a_text_that_was_queued_twice_cancels_it_or_is_too_late() {
+    let simulation = create_simulation();
+    let source = User::new(&simulation);
+    let profile = source.get_profile();
+    let drafts = ["twice"; 3].map(create_draft);
+    drafts.iter().for_each(|draft| drop(queue(&source, draft)));
+    assert_eq!(profile.delete_draft(&drafts[0].id).unwrap().cancelled_ids, [drafts[2].id].into());
+    assert_eq!(profile.count_queued_notes().unwrap(), 0);
+
+    let drafts = ["uploading"; 2].map(create_draft);
+    queue(&source, &drafts[0]);
+    lose_upload(&simulation, &source).await;
+    assert_eq!(queue(&source, &drafts[1]).draft_id, drafts[0].id);
+    let result = profile.delete(&drafts[1].id);
+    assert!(matches!(result, Err(Error::Input(InputError::DraftAlreadySent { .. }))), "{result:?}");
+    assert_eq!(profile.count_queued_notes().unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_sync_reports_a_rejected_note_until_the_user_acts() {
+    let simulation = create_simulation();
+    let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let request_id = source.send_saved(&get_ada(), "old").await.id.unwrap();
+    ada.fetch_fresh().await;
+    let reply = Draft::new(Recipient::SenderOf { request_id }, "late");
+    queue(&ada, &reply);
+    simulation.advance_time(32 * DAY_MS);
+    for _ in 0..2 {
+        let upload = sync_later(&simulation, &ada).await;
+        assert_eq!(upload.rejected_drafts, [(reply.id, InputError::ReplyTooLate)]);
+    }
+    let result = ada.queue_draft(&reply, &SendOptions::default());
+    assert!(matches!(result, Err(Error::Input(InputError::ReplyTooLate))), "{result:?}");
+    ada.get_profile().delete(&reply.id).unwrap();
+    assert_eq!(sync_later(&simulation, &ada).await.rejected_drafts, []);
+}
+
+/// journal/bugs/fixed/client/abandon-1.md
+#[tokio::test(start_paused = true)]
+async fn syncs_of_the_usual_shape_report_the_note_of_an_abandoned_batch() {
+    let simulation = create_simulation();
+    let ada = User::register(&simulation, &get_ada());
+    let (reader, source) = (User::new(&simulation), User::new(&simulation));
+    queue(&source, &create_draft("delivered"));
+    empty_queue(&simulation, &source).await;
+    queue(&source, &create_draft("lost"));
+    run_sync(&reader).await;
+    let lost_ids = run_sync(&source).await.upload.unwrap().accepted_ids;
+    simulation.abandon_key();
+    for _ in 0..2 {
+        simulation.advance_time(SYNC_INTERVAL_MS);
+        let ((expected_calls, _), _) = record_sync(&simulation, &reader).await;
+        let ((calls, _), upload) = record_sync(&simulation, &source).await;
+        assert_eq!((calls, &upload.possibly_lost_ids), (expected_calls, &lost_ids));
+    }
+    let entries = source.get_profile().list_outbox().unwrap();
+    assert!(entries[0].status.is_accepted() && !entries[1].status.is_accepted());
+
+    queue(&source, &source.get_profile().begin_resend(&lost_ids[0]).unwrap());
+    empty_queue(&simulation, &source).await;
+    assert!(sync_later(&simulation, &source).await.possibly_lost_ids.is_empty());
+    assert_eq!(list_notes(&ada.fetch_fresh().await), ["delivered", "lost"]);
+    source.collect_all_receipts().await.unwrap();
+    assert_eq!(source.get_profile().list_outbox().unwrap()[1].status, SendStatus::Refused);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_reports_an_upload_whose_manifests_are_deleted() {
+    let simulation = create_simulation();
+    let source = User::new(&simulation);
+    queue(&source, &create_draft("lost"));
+    lose_upload(&simulation, &source).await;
+    simulation.advance_time(100 * DAY_MS);
+    let upload = run_sync(&source).await.upload.unwrap();
+    assert_eq!((upload.queued_count, upload.possibly_lost_ids.len()), (0, 1));
+}
+
+/// journal/bugs/fixed/client/copy-1.md
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_profile_uses_neither_the_queue_nor_the_work_of_the_original() {
+    let simulation = create_costly_simulation();
+    let source = User::new(&simulation);
+    let draft = create_draft("once");
+    queue(&source, &draft);
+    assert_eq!(sync_later(&simulation, &source).await.delay, Some(QueueDelay::Work));
+    let directory = tempfile::tempdir().unwrap();
+    // Creation times have a resolution of 10 ms.
+    std::thread::sleep(Duration::from_millis(20));
+    fs::copy(source.directory.path().join("profile.db"), directory.path().join("profile.db"))
+        .unwrap();
+    assert_eq!(run_sync(&source).await.upload.unwrap().accepted_ids.len(), 1);
+
+    let copy = User::open(&simulation, directory);
+    queue(&copy, &create_draft("new"));
+    simulation.take_calls();
+    let upload = run_sync(&copy).await.upload.unwrap();
+    assert_eq!(upload.rejected_drafts, [(draft.id, InputError::ProfileCopied)]);
+    assert_eq!(count_envelope_uploads(&simulation.take_calls()), 0);
+    let upload = run_sync(&copy).await.upload.unwrap();
+    assert_eq!((upload.accepted_ids.len(), upload.queued_count), (1, 0));
+}
+
+/// journal/bugs/fixed/client/clients-5.md
+#[tokio::test(start_paused = true)]
+async fn note_whose_work_never_finishes_is_reported_and_holds_up_no_other() {
+    let simulation = create_costly_simulation();
+    let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    // The work takes no virtual time, so a slow device is one that loses it.
+    let sync_without_work = async || {
+        source.get_profile().erase_stored_work();
+        simulation.advance_time(SLOT_MS / 4);
+        sync_later(&simulation, &source).await
+    };
+    let long_draft = create_draft(&create_long_note());
+    queue(&source, &long_draft);
+    let mut delays = Vec::new();
+    for _ in 0..6 {
+        delays.extend(sync_without_work().await.delay);
+    }
+    assert_eq!(delays[4..], [QueueDelay::Work, QueueDelay::SlowWork]);
+    assert_eq!(
+        source.get_profile().get_queue_state(&long_draft.id).unwrap(),
+        Some(QueueState::Waiting)
+    );
+
+    queue(&source, &create_draft("short"));
+    assert_eq!(
+        sync_without_work().await.rejected_drafts,
+        [(long_draft.id, InputError::WorkTooSlow)]
+    );
+    empty_queue(&simulation, &source).await;
+    assert_eq!(list_notes(&ada.fetch_fresh().await), ["short"]);
+}
+
+/// journal/bugs/fixed/client/clients-6.md
+#[tokio::test(start_paused = true)]
+async fn each_sync_after_the_first_sends_a_note() {
+    let simulation = create_costly_simulation();
+    let source = User::new(&simulation);
+    (0..6).for_each(|index| drop(queue(&source, &create_draft(&index.to_string()))));
+    for expected_count in (0..=6).rev() {
+        assert_eq!(sync_later(&simulation, &source).await.queued_count, expected_count);
+    }
+}
+
+/// journal/bugs/fixed/client/clients-9.md
+#[tokio::test(start_paused = true)]
+async fn sync_of_a_profile_in_memory_holds_up_no_other() {
+    let simulation = create_simulation();
+    let open_client = || Client::new(simulation.create_core(), Profile::open_temporary().unwrap());
+    let (reader, source) = (open_client().unwrap(), open_client().unwrap());
+    queue(&source, &create_draft("tip"));
+    let sync_source = async {
+        sleep(Duration::from_secs(1)).await;
+        run_sync(&source).await.upload.unwrap()
+    };
+    let (_, upload) = tokio::join!(run_sync(&reader), sync_source);
+    assert_eq!(upload.accepted_ids.len(), 1);
+}
