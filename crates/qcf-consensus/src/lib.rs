@@ -27,6 +27,6 @@ pub use context::ProcessContext;
 pub use engine::{BlockReply, Engine, EngineConfig, EngineEvent, JournalState, Runtime, Slot};
 pub use peers::{
     BLOCK_DURATION, Channel, Inbound, MAX_ENGINE_MESSAGE_SIZE, MAX_PEER_MESSAGE_SIZE,
-    MESSAGE_BURST_COUNT, PeerKey, PeerSender,
+    MESSAGE_BURST_COUNT, MIN_PACED_SIZE, PeerKey, PeerSender,
 };
 pub use tuning::{Dissemination, Timeouts, Tuning, VoteRouting};

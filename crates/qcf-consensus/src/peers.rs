@@ -12,6 +12,9 @@ pub type PeerKey = qcf_crypto::ed25519::PublicKey;
 pub const MAX_PEER_MESSAGE_SIZE: usize = 5 * 1024 * 1024;
 /// No vote, certificate or resolver message is larger.
 pub const MAX_ENGINE_MESSAGE_SIZE: usize = 256;
+/// The size from which a bulk message is [paced](Channel::is_paced). No response to a status query of a
+/// current server is this large.
+pub const MIN_PACED_SIZE: usize = 16 << 10;
 /// How many messages a peer may send on one channel at once, ahead of the channel's rate.
 pub const MESSAGE_BURST_COUNT: u32 = 64;
 /// How long [`PeerSender::block_peer`] disconnects a peer.
@@ -56,7 +59,7 @@ pub trait PeerSender: Send + Sync + 'static {
     fn refund_received_bytes(&self, _peer: &PeerKey, _size: usize) {}
 
     /// Returns whether `peer` is sending much data: a message that takes over a second is on its way,
-    /// or that or a large response has just arrived. A response of `peer` may be queued behind it.
+    /// or that or part of a paced message has just arrived. A response of `peer` may be queued behind it.
     fn is_transferring(&self, _peer: &PeerKey) -> bool {
         false
     }
@@ -83,6 +86,18 @@ impl Channel {
     /// Returns whether its messages are sent after the waiting ones of the other channels.
     pub fn is_bulk(self) -> bool {
         matches!(self, Self::Pending | Self::Recovery)
+    }
+
+    /// Returns whether a message of `size` bytes is sent in fragments, at a rate that delays no other message
+    /// by much. Smaller messages overtake it.
+    pub fn is_paced(self, size: usize) -> bool {
+        self.is_bulk() && size >= MIN_PACED_SIZE
+    }
+
+    /// Returns which of a connection's three send queues takes a message of `size` bytes. A lower one has
+    /// priority.
+    pub fn get_queue_index(self, size: usize) -> usize {
+        usize::from(self.is_bulk()) + usize::from(self.is_paced(size))
     }
 
     /// Returns the messages a second that are read from one peer: several times what an honest one

@@ -10,15 +10,15 @@ use bytes::Bytes;
 use qcf_consensus::{
     Channel,
     p2p::{
-        BURST_BYTES, MIN_FRAME_COST_BYTES, MIN_LARGE_RESPONSE_SIZE, MessageRateLimiter,
-        SLOW_FRAME_DURATION, get_peer_byte_rate,
+        BURST_BYTES, MIN_FRAME_COST_BYTES, MessageRateLimiter, SLOW_FRAME_DURATION,
+        get_peer_byte_rate,
     },
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{machine::Machine, network::Message};
 
-/// Each of the sender's two queues drops messages beyond this count, or beyond [`BUDGET_SIZE`].
+/// Each of the sender's queues drops messages beyond this count, or beyond [`BUDGET_SIZE`].
 const SEND_QUEUE_CAPACITY: usize = 1024;
 /// The bytes that the receiver holds of a peer's messages.
 const BUDGET_SIZE: usize = 16 << 20;
@@ -36,10 +36,10 @@ pub const STEP: Duration = Duration::from_millis(2);
 
 pub struct Connection {
     pub byte_transmission_time: Duration,
-    /// When the last large response was read.
+    /// When the last paced message was read.
     transfer_time: SystemTime,
-    /// The messages with priority and those without, each with its propagation delay.
-    send_queues: [VecDeque<(Duration, Message)>; 2],
+    /// The messages with priority and those without.
+    send_queues: [SendQueue; 2],
     /// Each with its arrival time.
     in_flight: VecDeque<(SystemTime, Message)>,
     in_flight_size: usize,
@@ -51,6 +51,10 @@ pub struct Connection {
     paid_time: SystemTime,
     unheld_size: Arc<Semaphore>,
 }
+
+/// Each message has its propagation delay.
+#[derive(Default)]
+pub(crate) struct SendQueue(pub VecDeque<(Duration, Message)>);
 
 /// Counts as held until the receiver drops it.
 struct HeldBytes {
@@ -83,11 +87,7 @@ impl Connection {
     }
 
     pub fn send_message(&mut self, message: Message, delay: Duration, now: SystemTime) {
-        let queue = &mut self.send_queues[usize::from(message.channel.is_bulk())];
-        let queued_size: usize = queue.iter().map(|(_, message)| message.bytes.len()).sum();
-        if queue.len() < SEND_QUEUE_CAPACITY && queued_size + message.bytes.len() <= BUDGET_SIZE {
-            queue.push_back((delay, message));
-        }
+        self.send_queues[usize::from(message.channel.is_bulk())].push_message(message, delay);
         self.transmit_messages(now);
     }
 
@@ -118,7 +118,7 @@ impl Connection {
         let (_, message) = self.in_flight.pop_front_if(|_| is_read)?;
         self.in_flight_size -= size;
         self.paid_time = paid_time;
-        if is_large_response(&message) {
+        if message.channel.is_paced(size) {
             self.transfer_time = now;
         }
         self.reader_idle_time = reader.reserve_core(get_transport_cost(&message.bytes));
@@ -147,7 +147,7 @@ impl Connection {
         while self.in_flight_size < WINDOW_SIZE
             && self.wire_idle_time <= now + STEP
             && let Some((delay, message)) =
-                self.send_queues.iter_mut().find_map(VecDeque::pop_front)
+                self.send_queues.iter_mut().find_map(|queue| queue.0.pop_front())
         {
             let size = message.bytes.len();
             self.wire_idle_time =
@@ -160,14 +160,20 @@ impl Connection {
     }
 }
 
+impl SendQueue {
+    /// Drops `message` if the queue is full.
+    pub(crate) fn push_message(&mut self, message: Message, delay: Duration) {
+        let queued_size: usize = self.0.iter().map(|(_, message)| message.bytes.len()).sum();
+        if self.0.len() < SEND_QUEUE_CAPACITY && queued_size + message.bytes.len() <= BUDGET_SIZE {
+            self.0.push_back((delay, message));
+        }
+    }
+}
+
 impl AsRef<[u8]> for HeldBytes {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
-}
-
-fn is_large_response(message: &Message) -> bool {
-    message.channel == Channel::Recovery && message.bytes.len() >= MIN_LARGE_RESPONSE_SIZE
 }
 
 fn take_token(limiter: &mut MessageRateLimiter, channel: Channel, now: SystemTime) -> bool {

@@ -1,21 +1,23 @@
 //! The frames of one established connection.
 //!
 //! After the version frame, each holds the index of a channel in one byte and a message. An empty
-//! frame is a keepalive.
+//! frame is a keepalive. The frame of a large bulk message is sent in [fragments](super::fragments).
 
 use std::{convert::Infallible, io, time::Duration};
 
 use bytes::Bytes;
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_stream::{cups, sake};
+use parking_lot::Mutex;
 use qcf_protocol::version::VersionMismatch;
 use tokio::{
-    sync::mpsc,
+    sync::{Notify, mpsc},
     time::{error::Elapsed, timeout},
 };
 
 use super::{
     PeerNetwork,
+    fragments::{Fragments, Uplink, decode_acknowledgement, is_fragment},
     peer::Peer,
     socket::{SocketReader, SocketWriter},
 };
@@ -27,7 +29,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The messages of each priority that may wait to be sent.
 const SEND_QUEUE_CAPACITY: usize = 1024;
 /// Waiting messages share a write until it has this many bytes.
-const WRITE_BATCH_SIZE: usize = 64 << 10;
+const WRITE_BATCH_SIZE: usize = 16 << 10;
 
 type Message = (Channel, Bytes);
 
@@ -59,17 +61,28 @@ pub(super) enum ConnectionError {
     Version(#[from] VersionMismatch),
     #[error("a frame names the unknown channel {0}")]
     UnknownChannel(u8),
+    #[error("the peer has acknowledged {0} fragments, which is none or more than were sent")]
+    WrongAcknowledgement(usize),
+    #[error("the fragments of a frame exceed {MAX_FRAME_SIZE} bytes")]
+    OversizedFragments,
 }
 
-/// The send queues of a connection: with priority, and without.
+/// The send queues of a connection, by priority: urgent messages, small bulk messages and paced ones.
 #[derive(Clone)]
-pub(super) struct Outbox([mpsc::Sender<Message>; 2]);
+pub(super) struct Outbox([mpsc::Sender<Message>; 3]);
 
-pub(super) struct OutboxReceiver([mpsc::Receiver<Message>; 2]);
+pub(super) struct OutboxReceiver([mpsc::Receiver<Message>; 3]);
+
+/// Shared by the sending and the receiving half of a connection.
+struct SharedFragments {
+    state: Mutex<Fragments>,
+    /// An acknowledgement has arrived or is due.
+    change: Notify,
+}
 
 pub(super) fn create_outbox() -> (Outbox, OutboxReceiver) {
-    let [urgent, bulk] = [(); 2].map(|()| mpsc::channel(SEND_QUEUE_CAPACITY));
-    (Outbox([urgent.0, bulk.0]), OutboxReceiver([urgent.1, bulk.1]))
+    let [urgent, small, paced] = [(); 3].map(|()| mpsc::channel(SEND_QUEUE_CAPACITY));
+    (Outbox([urgent.0, small.0, paced.0]), OutboxReceiver([urgent.1, small.1, paced.1]))
 }
 
 impl Connection {
@@ -81,9 +94,11 @@ impl Connection {
         mut outbox: OutboxReceiver,
         index: usize,
     ) -> Result<Infallible, ConnectionError> {
+        let shared = SharedFragments { state: Mutex::new(Fragments::new()), change: Notify::new() };
         let send_messages = async {
             loop {
-                match timeout(KEEPALIVE_INTERVAL, outbox.receive_frames()).await {
+                let frames = outbox.receive_frames(&shared, &network.uplink);
+                match timeout(KEEPALIVE_INTERVAL, frames).await {
                     Ok(frames) => self.sender.send_many(frames).await?,
                     Err(_) if peer.is_redundant(index) => {}
                     Err(_) => self.sender.send(Bytes::new()).await?,
@@ -92,7 +107,7 @@ impl Connection {
         };
         tokio::select! {
             result = send_messages => result,
-            result = self.receiver.receive_messages(peer, network, index) => result,
+            result = self.receiver.receive_messages(peer, network, &shared, index) => result,
         }
     }
 }
@@ -109,7 +124,9 @@ impl FrameReceiver {
         network: &PeerNetwork,
     ) -> Result<(), ConnectionError> {
         if !std::mem::replace(&mut self.has_read_version, true) {
-            network.versions.check_frame(&peer.key, &self.receive_frame(peer).await?)?;
+            let frame = self.receive_frame(peer).await?;
+            peer.budget.charge_frame(frame.len());
+            network.versions.check_frame(&peer.key, &frame)?;
         }
         Ok(())
     }
@@ -118,12 +135,26 @@ impl FrameReceiver {
         &mut self,
         peer: &Peer,
         network: &PeerNetwork,
+        fragments: &SharedFragments,
         index: usize,
     ) -> Result<Infallible, ConnectionError> {
         self.check_version(peer, network).await?;
         loop {
-            let frame = self.receive_frame(peer).await?;
-            peer.record_frame(index, &frame);
+            let mut frame = self.receive_frame(peer).await?;
+            peer.record_frame(index, is_fragment(&frame));
+            // Acknowledgements are not charged, since this server's own fragments bound their number.
+            if let Some(count) = decode_acknowledgement(&frame) {
+                fragments.state.lock().receive_acknowledgement(count)?;
+                fragments.change.notify_one();
+                continue;
+            }
+            peer.budget.charge_frame(frame.len());
+            if is_fragment(&frame) {
+                let joined = fragments.state.lock().receive_fragment(&frame)?;
+                fragments.change.notify_one();
+                frame = joined.unwrap_or_default();
+            }
+            let frame = peer.budget.hold_frame(frame).await;
             let Some(&tag) = frame.first() else { continue };
             let channel = Channel::ALL.get(usize::from(tag));
             let channel = *channel.ok_or(ConnectionError::UnknownChannel(tag))?;
@@ -137,8 +168,7 @@ impl FrameReceiver {
     async fn receive_frame(&mut self, peer: &Peer) -> Result<Bytes, cups::Error> {
         // Waiting comes first, so that a new connection reads nothing while the peer is in debt.
         peer.budget.wait_for_balance().await;
-        let frame = Bytes::from(self.inner.recv().await?.coalesce());
-        Ok(peer.budget.charge_receive(frame).await)
+        Ok(Bytes::from(self.inner.recv().await?.coalesce()))
     }
 }
 
@@ -153,28 +183,47 @@ impl Outbox {
 
     /// Drops `bytes` if its queue is full.
     pub(super) fn push_message(&self, channel: Channel, bytes: Bytes) {
-        let _ = self.0[usize::from(channel.is_bulk())].try_send((channel, bytes));
+        let _ = self.0[channel.get_queue_index(bytes.len())].try_send((channel, bytes));
     }
 }
 
 impl OutboxReceiver {
     /// Returns the frames of the next write. It is safe to cancel.
-    async fn receive_frames(&mut self) -> Vec<Vec<u8>> {
-        let [urgent, bulk] = &mut self.0;
-        let mut next = tokio::select! {
-            biased;
-            Some(message) = urgent.recv() => Some(message),
-            Some(message) = bulk.recv() => Some(message),
-            else => unreachable!("a peer holds the outbox of its running connection"),
-        };
-        let (mut frames, mut total_size) = (Vec::new(), 0);
-        while let Some((channel, bytes)) = next.take() {
-            frames.push([&[channel as u8], &bytes[..]].concat());
-            total_size += 1 + bytes.len();
-            if total_size < WRITE_BATCH_SIZE {
-                next = urgent.try_recv().or_else(|_| bulk.try_recv()).ok();
+    async fn receive_frames(&mut self, shared: &SharedFragments, uplink: &Uplink) -> Vec<Vec<u8>> {
+        let [urgent, small, paced] = &mut self.0;
+        let mut next = None;
+        loop {
+            let mut frames = Vec::from_iter(shared.state.lock().take_acknowledgement());
+            let mut total_size = 0;
+            while total_size < WRITE_BATCH_SIZE
+                && let Some((channel, bytes)) =
+                    next.take().or_else(|| urgent.try_recv().or_else(|_| small.try_recv()).ok())
+            {
+                frames.push([&[channel as u8], &bytes[..]].concat());
+                total_size += 1 + bytes.len();
+            }
+            let has_message = {
+                let mut fragments = shared.state.lock();
+                if !fragments.has_outgoing_message()
+                    && let Ok((channel, bytes)) = paced.try_recv()
+                {
+                    fragments.start_message(channel, bytes, uplink);
+                }
+                frames.extend(fragments.take_fragment());
+                fragments.has_outgoing_message()
+            };
+            if !frames.is_empty() {
+                return frames;
+            }
+            tokio::select! {
+                biased;
+                Some(message) = urgent.recv() => next = Some(message),
+                Some(message) = small.recv() => next = Some(message),
+                Some((channel, bytes)) = paced.recv(), if !has_message => {
+                    shared.state.lock().start_message(channel, bytes, uplink);
+                }
+                () = shared.change.notified() => {}
             }
         }
-        frames
     }
 }

@@ -27,7 +27,7 @@ const TOTAL_BYTES_PER_S: usize = 96 << 20;
 pub const BURST_BYTES: usize = MAX_PEER_MESSAGE_SIZE + (1 << 20);
 /// What this server holds of one peer's messages.
 const RECEIVE_BUDGET_BYTES: usize = 16 << 20;
-/// What may wait to be sent to a peer with each of the two priorities.
+/// What may wait to be sent to a peer, of paced messages and of all others.
 const SEND_BUDGET_BYTES: usize = 16 << 20;
 /// Any frame costs a system call and several task switches. At 40 servers a peer may send 490 a
 /// second, and an honest one sends about 70.
@@ -62,7 +62,7 @@ pub(super) struct PeerBudget {
     /// When everything that the peer has sent is paid for at its rate.
     paid_time: Mutex<Instant>,
     receive_bytes: Arc<Semaphore>,
-    /// By priority.
+    /// For the messages that are not paced, and for those that are.
     send_bytes: [Arc<Semaphore>; 2],
 }
 
@@ -120,13 +120,15 @@ impl PeerBudget {
         }
     }
 
-    /// Charges `frame`, and returns it once the peer is within its memory.
-    pub(super) async fn charge_receive(&self, frame: Bytes) -> Bytes {
-        let cost = self.get_duration(frame.len().max(MIN_FRAME_COST_BYTES));
-        {
-            let mut paid_time = self.paid_time.lock();
-            *paid_time = Instant::now().max(*paid_time) + cost;
-        }
+    /// Charges a received frame or fragment of `size` bytes to the peer's rate.
+    pub(super) fn charge_frame(&self, size: usize) {
+        let cost = self.get_duration(size.max(MIN_FRAME_COST_BYTES));
+        let mut paid_time = self.paid_time.lock();
+        *paid_time = Instant::now().max(*paid_time) + cost;
+    }
+
+    /// Returns `frame` once the peer is within its memory.
+    pub(super) async fn hold_frame(&self, frame: Bytes) -> Bytes {
         if frame.len() < MIN_HELD_FRAME_SIZE {
             return frame;
         }
@@ -156,7 +158,7 @@ impl PeerBudget {
         if bytes.len() < MIN_COUNTED_SEND_SIZE {
             return Some(bytes);
         }
-        let semaphore = self.send_bytes[usize::from(channel.is_bulk())].clone();
+        let semaphore = self.send_bytes[usize::from(channel.is_paced(bytes.len()))].clone();
         let permits = semaphore.try_acquire_many_owned(bytes.len() as u32).ok()?;
         Some(Bytes::from_owner(ChargedBytes { bytes, _permits: permits }))
     }
@@ -183,7 +185,7 @@ mod tests {
         let (budget, start) = (PeerBudget::new(48), Instant::now());
         for (refunded_size, expected_s) in [(4 << 20, 0), (0, 2)] {
             for _ in 0..5 {
-                budget.charge_receive(vec![0; 2 << 20].into()).await;
+                budget.charge_frame(2 << 20);
                 budget.wait_for_balance().await;
                 budget.refund_receive(refunded_size);
             }
@@ -197,7 +199,7 @@ mod tests {
         for (frame_size, frame_count) in [(2 << 20, 5), (1, 2048)] {
             let (budget, start) = (PeerBudget::new(48), Instant::now());
             for _ in 0..frame_count {
-                budget.charge_receive(vec![0; frame_size].into()).await;
+                budget.charge_frame(frame_size);
                 budget.wait_for_balance().await;
             }
             assert!((1990..=2010).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());

@@ -5,9 +5,11 @@
 
 mod connection;
 mod flow_control;
+mod fragments;
 mod handshakes;
 mod listener;
 mod peer;
+mod send_window;
 mod socket;
 mod upgrader;
 mod versions;
@@ -29,10 +31,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::{
     flow_control::{BURST_BYTES, MIN_FRAME_COST_BYTES, MessageRateLimiter, get_peer_byte_rate},
-    peer::{MIN_LARGE_RESPONSE_SIZE, SLOW_FRAME_DURATION},
+    peer::SLOW_FRAME_DURATION,
+    send_window::MAX_QUEUE_DELAY,
     socket::SILENCE_TIMEOUT,
 };
-use self::{peer::Peer, upgrader::Upgrader, versions::PeerVersions};
+use self::{fragments::Uplink, peer::Peer, upgrader::Upgrader, versions::PeerVersions};
 use crate::{Channel, Inbound, MAX_PEER_MESSAGE_SIZE, PeerKey, PeerSender, ProcessContext};
 
 /// The received messages that wait for the replica. Beyond them, the connections wait in turn.
@@ -53,6 +56,7 @@ pub fn start_network(
         upgrader: Upgrader::new(context, network_id, identity),
         peers: Mutex::default(),
         versions: PeerVersions::default(),
+        uplink: Uplink::default(),
         inbound,
     });
     let listener_task = tokio::spawn(listener::accept_peers(listener, network.clone()));
@@ -88,6 +92,7 @@ struct PeerNetwork {
     upgrader: Upgrader,
     peers: Mutex<HashMap<PeerKey, RunningPeer>>,
     versions: PeerVersions,
+    uplink: Uplink,
     inbound: mpsc::Sender<Inbound>,
 }
 

@@ -37,8 +37,6 @@ const PREFERRED_INDEX: usize = 0;
 /// Longer than the interval of keepalives. A connection without a byte is soon closed, so an open one
 /// without a frame for this long is in the middle of one.
 pub const SLOW_FRAME_DURATION: Duration = Duration::from_millis(1500);
-/// No response to a status query of a current server is this large.
-pub const MIN_LARGE_RESPONSE_SIZE: usize = 16 << 10;
 
 pub(super) struct Peer {
     pub(super) key: PeerKey,
@@ -53,7 +51,7 @@ pub(super) struct Peer {
     block_start: Notify,
     /// When the last frame arrived, or the last connection began.
     frame_time: Mutex<Instant>,
-    /// When the last slow frame or large response arrived.
+    /// When the last slow frame or fragment arrived.
     transfer_time: Mutex<Option<Instant>>,
 }
 
@@ -103,17 +101,15 @@ impl Peer {
         let _ = self.accepted_connections.try_send(connection);
     }
 
-    /// `frame` has arrived on the connection `index`. If that is the preferred one, it works, so both
+    /// A frame has arrived on the connection `index`. If that is the preferred one, it works, so both
     /// servers end up sending on it.
-    pub(super) fn record_frame(&self, index: usize, frame: &[u8]) {
+    pub(super) fn record_frame(&self, index: usize, is_fragment: bool) {
         if index == PREFERRED_INDEX {
             self.active_index.store(index, Relaxed);
         }
         let now = Instant::now();
         let duration = now - std::mem::replace(&mut *self.frame_time.lock(), now);
-        let is_large_response =
-            frame.len() >= MIN_LARGE_RESPONSE_SIZE && frame[0] == Channel::Recovery as u8;
-        if duration > SLOW_FRAME_DURATION || is_large_response {
+        if duration > SLOW_FRAME_DURATION || is_fragment {
             *self.transfer_time.lock() = Some(now);
         }
     }

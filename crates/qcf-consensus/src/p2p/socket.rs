@@ -19,6 +19,10 @@ use tokio::{
 /// a peer that is paused or cut off, which would delay the current messages when it returns.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_BUFFER_SIZE: usize = 64 << 10;
+/// A socket with this many unsent bytes takes no more, so a later vote overtakes the rest even if a link
+/// has just become slower than its window assumes.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_SIZE: u32 = 16 << 10;
 
 pub(super) struct SocketReader(BufReader<Chain<Cursor<Vec<u8>>, OwnedReadHalf>>);
 
@@ -34,6 +38,8 @@ pub(super) fn split_socket(
     prefix: Vec<u8>,
 ) -> io::Result<(SocketReader, SocketWriter)> {
     stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_SIZE)?;
     // A close then discards the unsent bytes.
     stream.set_zero_linger()?;
     let (reader, writer) = stream.into_split();
