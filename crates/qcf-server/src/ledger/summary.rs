@@ -19,8 +19,8 @@ use super::{Control, Ledger, Mailbox, PeriodState};
 /// the revocations. The rest of a message holds the checkpoint. With the next limit, it keeps a peer's
 /// summary from costing more to decode than an honest one.
 pub(super) const MAX_CONTROL_SIZE: usize = MAX_PEER_MESSAGE_SIZE - (16 << 10);
-/// The periods with their manifests, the archives, and tables of envelopes: one for each unfinished
-/// batch at most, and a few recent ones.
+/// The periods with their manifests, the archives, and tables of envelopes: one at most for each of
+/// 256 batches of slots that have begun and of 121 open slots, and a few recent ones.
 const MAX_TABLE_COUNT: usize = 512;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

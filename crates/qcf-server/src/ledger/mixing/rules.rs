@@ -14,10 +14,14 @@ use super::{
     Batch, Hashed, LateAppend, MixingState, ProofContext, batch::HopOutput, proofs::StepContext,
 };
 
-/// Twice the slots of 1 s that are open at once.
+/// With [`MIN_BACKLOG_S`], it limits the *backlog* of a slot: its own unfinished batches, and those of the
+/// slots that have begun. It is twice the slots of 1 s that are open at once.
 const MAX_BATCH_COUNT: usize = 256;
-/// Unfinished batches hold the envelopes of this long at `pass_limit_per_s`, or of a longer slot.
+/// A backlog holds the envelopes of this long at `pass_limit_per_s`, or of a longer slot.
 const MIN_BACKLOG_S: u32 = 1200;
+/// All unfinished batches together stay within this many backlogs. That many slots are open, unless slots
+/// are so short that none begins in over two minutes.
+const MAX_BACKLOG_COUNT: usize = 5;
 
 impl MixingState {
     /// Checks that a block at `time_ms` may apply `transaction` to this state, except for repeated
@@ -194,7 +198,7 @@ impl MixingState {
         require_range(Field::EnvelopeCount, envelopes.len(), 1..=MAX_SUBMISSION_ENVELOPE_COUNT)?;
         require_distinct(Field::EnvelopePoint, envelopes.iter().map(|it| it.compute_key()))?;
         let open_slots = network.get_open_slots(time_ms);
-        let (mut slot_keys, mut has_batch_indexes) = (Vec::new(), true);
+        let mut slot_keys = Vec::new();
         for envelope in envelopes {
             let slot = envelope.slot;
             MixingError::check_open(slot, &open_slots)?;
@@ -205,25 +209,45 @@ impl MixingState {
                 key_number: key.number,
                 key: key.encryption_key,
             });
-            has_batch_indexes &=
-                self.get_open_batch(slot).index < u16::MAX - MAX_SUBMISSION_ENVELOPE_COUNT as u16;
         }
         let number = submission.beacon_number;
         let beacon = self.beacons.iter().find(|beacon| beacon.number == number);
         let beacon = *beacon.ok_or(MixingError::UnknownBeacon { number })?;
+        for envelope in envelopes {
+            self.check_backlog(network, open_slots.start, envelope.slot, envelopes.len())?;
+        }
+        Ok(ProofContext::Envelopes { beacon, slot_keys })
+    }
+
+    /// Checks that `slot` has capacity for `added_count` envelopes, each of which may start a batch. Other
+    /// slots after `current_slot` do not count, since no server can finish their batches yet.
+    fn check_backlog(
+        &self,
+        network: &Network,
+        current_slot: u64,
+        slot: u64,
+        added_count: usize,
+    ) -> Result<(), VerifyError> {
         let parameters = &network.get_config().parameters;
         let max_envelope_count = u64::from(parameters.pass_limit_per_s)
             * u64::from(parameters.slot_s.max(MIN_BACKLOG_S));
-        let envelope_count: u64 =
-            self.batches.values().map(|it| u64::from(it.envelope_count)).sum();
-        let batch_count = self.batches.len();
-        require(
-            has_batch_indexes
-                && envelope_count + envelopes.len() as u64 <= max_envelope_count
-                && batch_count + envelopes.len() <= MAX_BATCH_COUNT,
-            MixingError::BacklogFull { envelope_count, batch_count },
-        )?;
-        Ok(ProofContext::Envelopes { beacon, slot_keys })
+        let has_batch_indexes =
+            self.get_open_batch(slot).index < u16::MAX - MAX_SUBMISSION_ENVELOPE_COUNT as u16;
+        for (last_slot, factor) in [(current_slot, 1), (u64::MAX, MAX_BACKLOG_COUNT)] {
+            let batches =
+                self.batches.iter().filter(|(id, _)| id.slot <= last_slot || id.slot == slot);
+            let (envelope_count, batch_count) = batches.fold((0, 0), |sum, (_, batch)| {
+                (sum.0 + u64::from(batch.envelope_count), sum.1 + 1)
+            });
+            require(
+                has_batch_indexes
+                    && envelope_count + added_count as u64
+                        <= max_envelope_count.saturating_mul(factor as u64)
+                    && batch_count + added_count <= MAX_BATCH_COUNT * factor,
+                MixingError::BacklogFull { envelope_count, batch_count },
+            )?;
+        }
+        Ok(())
     }
 
     fn check_hop(

@@ -172,8 +172,10 @@ fn the_largest_reshare_with_proofs_fits_a_snapshot() {
     let reshares_size = borsh::object_length(&Reshares { pending, applied: Some(result) }).unwrap();
     let dkg_size = get_threshold(51) * (get_threshold(51) + 51 + 3) * KEY_COUNT * 32;
     let revocations_size = MAX_REVOCATION_COUNT * size_of::<RevocationEntry>();
-    // The last term holds the mixing keys, the batches and a pending handover.
-    let size = reshares_size + dkg_size + revocations_size + (128 << 10);
+    // A batch of 51 servers has under 200 bytes, and four later slots can each have 256.
+    let later_batches_size = 4 * 256 * 200;
+    // The last term holds the mixing keys, the other batches and a pending handover.
+    let size = reshares_size + dkg_size + revocations_size + later_batches_size + (128 << 10);
     assert!(size <= MAX_CONTROL_SIZE, "{size} bytes, of which the reshares have {reshares_size}");
 }
 
