@@ -24,5 +24,6 @@ pub mod operators;
 pub mod senders;
 pub mod task;
 pub mod transport;
+mod uplink;
 pub mod user;
 pub mod vote_storage;

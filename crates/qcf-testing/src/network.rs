@@ -28,6 +28,7 @@ use crate::{
     connection::{BYTE_TRANSMISSION_TIME, Connection, get_transport_cost},
     machine::Machine,
     task::{defer_effect, get_poll_cost},
+    uplink::Uplink,
 };
 
 /// The one-way trips of the TCP handshake and of the key exchange.
@@ -56,6 +57,8 @@ pub struct Conditions {
     pub filter: Option<Filter>,
     /// The bytes a second of each connection to these servers.
     pub slow_recipients: BTreeMap<usize, u32>,
+    /// The bytes a second that all connections from each of these servers share.
+    pub slow_uplinks: BTreeMap<usize, u32>,
 }
 
 pub struct PeerNetwork {
@@ -72,6 +75,8 @@ pub struct PeerNetwork {
     hosts: BTreeMap<usize, Host>,
     /// By sender and recipient.
     connections: BTreeMap<(usize, usize), Connection>,
+    /// By sender. Its messages reach their connections through it.
+    uplinks: BTreeMap<usize, Uplink>,
     now: SystemTime,
     rng: StdRng,
 }
@@ -106,6 +111,7 @@ impl Default for Conditions {
             cut_links: BTreeSet::new(),
             filter: None,
             slow_recipients: BTreeMap::new(),
+            slow_uplinks: BTreeMap::new(),
         }
     }
 }
@@ -122,6 +128,7 @@ impl PeerNetwork {
             keys,
             hosts: BTreeMap::new(),
             connections: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
             now: SystemTime::UNIX_EPOCH,
             rng,
         }
@@ -159,6 +166,7 @@ impl PeerNetwork {
     /// What has left `server` still arrives.
     pub fn disconnect(&mut self, server: usize) {
         self.hosts.remove(&server);
+        clear_uplinks(&mut self.uplinks, server);
         self.connections.retain(|&(sender, recipient), connection| {
             if sender == server {
                 connection.clear_send_queues();
@@ -168,12 +176,14 @@ impl PeerNetwork {
     }
 
     pub fn deliver_due_messages(&mut self, now: SystemTime) {
-        self.now = now;
+        let elapsed = now.duration_since(std::mem::replace(&mut self.now, now)).unwrap();
+        self.advance_uplinks(elapsed);
         for (&server, host) in &mut self.hosts {
             if host.machine.is_running() {
                 host.last_run_time = now;
             } else if now > host.last_run_time + SILENCE_TIMEOUT {
                 self.connections.retain(|link, _| link.0 != server && link.1 != server);
+                clear_uplinks(&mut self.uplinks, server);
             }
         }
         for (&(sender, recipient), connection) in &mut self.connections {
@@ -207,18 +217,17 @@ impl PeerNetwork {
     pub fn send_message(&mut self, message: Message) {
         let link = (message.sender, message.recipient);
         let is_connected = self.accepts_peer(link.0, link.1) && self.accepts_peer(link.1, link.0);
-        let Conditions { delay_ms, loss_probability, cut_links, filter, slow_recipients } =
+        let Conditions { delay_ms, loss_probability, cut_links, filter, slow_uplinks, .. } =
             &mut self.conditions;
         if !is_connected || cut_links.contains(&link) || self.rng.random_bool(*loss_probability) {
             return;
         }
         let message = if let Some(filter) = filter { filter(message) } else { Some(message) };
         let delay = Duration::from_millis(self.rng.random_range(delay_ms.clone()));
-        if let Some(message) = message {
-            let connection = self.connections.entry(link).or_default();
-            connection.byte_transmission_time = (slow_recipients.get(&link.1))
-                .map_or(BYTE_TRANSMISSION_TIME, |&rate| Duration::from_secs(1) / rate);
-            connection.send_message(message, delay, self.now);
+        let Some(message) = message else { return };
+        match slow_uplinks.contains_key(&link.0) {
+            true => self.uplinks.entry(link.0).or_default().push_message(message, delay),
+            false => self.pass_to_connection(link, message, delay),
         }
     }
 
@@ -258,6 +267,26 @@ impl PeerNetwork {
             })
         };
         self.votes.iter().find(|(_, votes)| has_conflict(votes)).map(|(key, _)| *key)
+    }
+
+    fn pass_to_connection(&mut self, link: (usize, usize), message: Message, delay: Duration) {
+        let connection = self.connections.entry(link).or_default();
+        connection.byte_transmission_time = (self.conditions.slow_recipients.get(&link.1))
+            .map_or(BYTE_TRANSMISSION_TIME, |&rate| Duration::from_secs(1) / rate);
+        connection.send_message(message, delay, self.now);
+    }
+
+    /// An uplink that is no longer slow passes on all its messages.
+    fn advance_uplinks(&mut self, elapsed: Duration) {
+        let mut sent = Vec::new();
+        for (sender, uplink) in &mut self.uplinks {
+            let rate = self.conditions.slow_uplinks.get(sender);
+            let byte_count = rate.map_or(f64::MAX, |&it| f64::from(it) * elapsed.as_secs_f64());
+            sent.extend(uplink.transmit_bytes(byte_count));
+        }
+        for (delay, message) in sent {
+            self.pass_to_connection((message.sender, message.recipient), message, delay);
+        }
     }
 
     fn send_to_peers(&mut self, sender: usize, channel: Channel, keys: &[PeerKey], bytes: Bytes) {
@@ -304,6 +333,12 @@ impl PeerNetwork {
                 && host.blocked_until.get(&peer).is_none_or(|&end| end <= self.now)
         })
     }
+}
+
+/// Drops what waits in `uplinks` to be sent by or to `server`.
+fn clear_uplinks(uplinks: &mut BTreeMap<usize, Uplink>, server: usize) {
+    uplinks.remove(&server);
+    uplinks.values_mut().for_each(|uplink| uplink.remove_recipient(server));
 }
 
 impl Host {
@@ -366,8 +401,10 @@ impl PeerSender for Endpoint {
 
     fn is_transferring(&self, peer: &PeerKey) -> bool {
         let network = self.network.lock();
-        let connection = network.connections.get(&(network.find_server(peer), self.server));
+        let sender = network.find_server(peer);
+        let connection = network.connections.get(&(sender, self.server));
         connection.is_some_and(|connection| connection.is_transferring(network.now))
+            || network.uplinks.get(&sender).is_some_and(|it| it.has_paced_message(self.server))
     }
 
     fn block_peer(&self, &peer: &PeerKey) {

@@ -193,6 +193,7 @@ impl<E: Runtime> Replica<E> {
         self.poll_repairer();
         self.reconcile_engine();
         let deadlines_ms = [
+            self.poll_large_gossip(),
             self.poll_block_builder(),
             self.poll_gossip(),
             self.poll_attester(),

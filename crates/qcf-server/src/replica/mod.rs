@@ -39,7 +39,9 @@ pub use evidence::{Evidence, HopInput, MAX_EVIDENCE_SIZE, Verdict, verify_eviden
 use futures::{future::BoxFuture, stream::FuturesUnordered};
 pub use handle::{ReplicaHandle, Tip};
 pub use membership::key_source::KeySource;
-pub use mixing::{ExportFiles, ExportRequest, ExportResult, ExportedBatch, MixingStatus};
+pub use mixing::{
+    ExportFiles, ExportRequest, ExportResult, ExportedBatch, MixingStatus, list_hop_order,
+};
 pub use peers::admission::{MessageKind, WorkClass, WorkClassLimits};
 pub use peers::messages;
 use qcf_ceremony::RosterKeys;
@@ -68,7 +70,7 @@ use self::{
     mixing::MixerInput,
     mode::{Mode, ModeConditions},
     peers::{Peers, admission::Admission, jobs::Checked},
-    pending::{gossip::Gossip, pending_pool::PendingPool},
+    pending::{gossip::Gossip, large_gossip::LargeGossip, pending_pool::PendingPool},
     recovery::{
         block_fetcher::BlockFetcher,
         clock_monitor::ClockMonitor,
@@ -138,6 +140,7 @@ pub struct Replica<E: Runtime> {
     admission: Admission,
     supervisor: EngineSupervisor,
     gossip: Gossip,
+    large_gossip: LargeGossip,
     builder: BlockBuilder,
     assembler: ProposalAssembler,
     voter: Voter,

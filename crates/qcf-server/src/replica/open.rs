@@ -21,7 +21,7 @@ use super::{
     membership::handover::HandoverTracker,
     mixing::{BlobStore, Environment, MixerInput, QUERY_QUEUE_CAPACITY, run_mixer},
     peers::{Peers, admission::Admission},
-    pending::{gossip::Gossip, pending_pool::PendingPool},
+    pending::{gossip::Gossip, large_gossip::LargeGossip, pending_pool::PendingPool},
     read_time,
     recovery::{
         block_fetcher::BlockFetcher, clock_monitor::ClockMonitor, status_poller::StatusPoller,
@@ -139,6 +139,7 @@ impl<E: Runtime> Replica<E> {
             admission: Admission::default(),
             supervisor: EngineSupervisor::new(tuning.vote_routing, peers.clone()),
             gossip: Gossip::new(tuning.dissemination, &epoch),
+            large_gossip: LargeGossip::new(tuning.dissemination),
             builder: BlockBuilder::new(hooks.clone()),
             assembler: ProposalAssembler::default(),
             voter: Voter::default(),

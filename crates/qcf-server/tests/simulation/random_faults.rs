@@ -18,7 +18,8 @@ use qcf_testing::{
     network::Conditions,
 };
 use rand::{
-    RngExt,
+    RngExt, SeedableRng,
+    rngs::StdRng,
     seq::{IndexedRandom, SliceRandom},
 };
 
@@ -390,6 +391,17 @@ async fn stop_randomly(cluster: &mut Cluster, server: usize) {
     cluster.stop_server(server, power_loss).await;
 }
 
+/// Sometimes limits the uplink of `server` until the network heals. It has its own generator, so it leaves a
+/// seed's other faults as they are.
+fn limit_random_uplink(cluster: &mut Cluster, server: usize) {
+    let mut rng = StdRng::seed_from_u64(cluster.setup.seed ^ cluster.get_time_ms());
+    if rng.random_ratio(1, 4) {
+        let rate_kbit_s = *[500, 1000, 2000, 10_000].choose(&mut rng).unwrap();
+        println!("the uplink of server {server} has {rate_kbit_s} kbit/s");
+        cluster.peers.lock().conditions.slow_uplinks.insert(server, rate_kbit_s * 125);
+    }
+}
+
 impl Injector {
     async fn inject_faults(&mut self, cluster: &mut Cluster, fault_count: usize) {
         use Fault::*;
@@ -433,6 +445,7 @@ impl Injector {
             );
             cluster.audit_server(server);
             self.inject_fault(cluster, *fault, server).await;
+            limit_random_uplink(cluster, server);
         }
     }
 

@@ -21,7 +21,7 @@ use crate::replica::{
     mixing::MixerInput,
     peers::{
         costs,
-        messages::{PendingMessage, ProposalMessage, QueryKind, RecoveryMessage, encode_message},
+        messages::{PendingMessage, ProposalMessage, RecoveryMessage, encode_message},
     },
     pending::{
         gossip::{GossipAction, Leader},
@@ -163,6 +163,20 @@ impl<E: Runtime> Replica<E> {
         }
     }
 
+    /// Returns when the next flush is due, while a large transaction waits.
+    pub(in crate::replica) fn poll_large_gossip(&mut self) -> Option<u64> {
+        if self.large_gossip.get_deadline_ms(&self.pending)? <= self.time.now_ms {
+            let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };
+            let peers = self.admission.list_connected_peers(&self.epoch, &self.time);
+            for (recipients, bytes) in
+                self.large_gossip.flush_messages(&mut self.pending, &peers, view)
+            {
+                self.peers.send(Channel::Pending, &recipients, bytes);
+            }
+        }
+        self.large_gossip.get_deadline_ms(&self.pending)
+    }
+
     /// Returns when the next query is due.
     pub(in crate::replica) fn poll_block_fetcher(&mut self) -> Option<u64> {
         if !self.get_mode().commits_blocks() && self.unfinished_epoch.is_none() {
@@ -186,13 +200,12 @@ impl<E: Runtime> Replica<E> {
                 peers.retain(|peer| !late_peers.contains(peer));
                 peers
             },
+            |peer| self.peers.is_transferring(peer),
             &mut self.context,
             &self.time,
         );
         for (peer, query) in queries {
-            if query.get_kind() == QueryKind::Blocks
-                && self.peers.list_late_block_senders(&self.time).contains(&peer)
-            {
+            if self.peers.is_late_with(&peer, query.get_kind(), &self.time) {
                 continue;
             }
             self.status.block_fetches_total += 1;

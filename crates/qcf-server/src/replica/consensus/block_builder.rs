@@ -51,6 +51,8 @@ struct BlockShare {
     /// The same for all kinds of payload that are paid with work.
     paid_quota: usize,
     size: usize,
+    /// How many of the block's transactions may be [large](Payload::is_large).
+    large_count: usize,
     /// Returns how much of its origin's quota a payload uses.
     get_weight: fn(&Payload) -> usize,
 }
@@ -169,17 +171,24 @@ impl BlockBuilder {
         });
         // A request for another handover would make the change invalid.
         let ends_roster = body.change.as_ref().is_some_and(|change| change.handover.is_some());
+        let mut large_count = 0;
         for kind in TransactionKind::ALL.into_iter().filter(|_| !ends_roster) {
             let transactions =
                 share.scale_for(kind).select_payloads(mempool, paid_counts, |candidate| {
                     let Payload::Transaction(transaction) = &candidate.payload else { return None };
                     let find_position =
                         |key: &_, expiry_s| chain.find_position(parent, key, expiry_s);
-                    let is_added = TransactionKind::from_transaction(transaction) == kind
+                    (TransactionKind::from_transaction(transaction) == kind).then_some(())?;
+                    let is_large = candidate.payload.is_large();
+                    let is_proposable = !is_large
+                        || (large_count < share.large_count
+                            && pending.proposable_keys.contains(&candidate.get_key()));
+                    let is_added = is_proposable
                         && self.hooks.admits_transaction(&epoch.network, transaction)
                         && executor
                             .add_transaction(transaction, candidate.get_key(), find_position)
                             .is_ok();
+                    large_count += usize::from(is_added && is_large);
                     is_added.then(|| transaction.clone())
                 });
             body.transactions.extend(transactions);
@@ -197,7 +206,14 @@ impl BlockShare {
         let late_view_count =
             view_gap.saturating_sub(USUAL_VIEW_GAP).try_into().unwrap_or(u32::MAX);
         let size = (origin_quota * server_count).unbounded_shr(late_view_count).max(MIN_SHARE_SIZE);
-        Self { origin_quota, paid_quota: origin_quota * PAID_QUOTA_FACTOR, size, get_weight: |_| 1 }
+        // Faulty servers may have announced large transactions that the honest voters lack.
+        let large_count = match late_view_count {
+            0 => usize::MAX,
+            1 => 1,
+            _ => 0,
+        };
+        let paid_quota = origin_quota * PAID_QUOTA_FACTOR;
+        Self { origin_quota, paid_quota, size, large_count, get_weight: |_| 1 }
     }
 
     fn scale_for_work(self) -> Self {

@@ -84,6 +84,11 @@ impl Payload {
         }
     }
 
+    /// Returns whether this is a transaction that the peer network paces, so that it may take long to arrive.
+    pub fn is_large(&self) -> bool {
+        matches!(self, Self::Transaction(it) if it.get_size() >= qcf_consensus::MIN_PACED_SIZE)
+    }
+
     /// Returns whether this is a client's record or envelopes.
     pub fn is_paid_with_work(&self) -> bool {
         match self {

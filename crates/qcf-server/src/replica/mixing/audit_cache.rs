@@ -69,8 +69,14 @@ impl AuditCache {
         Ok(Self { directory, files: Mutex::default(), transcripts: Mutex::default() })
     }
 
-    /// Does not sync the file.
-    pub fn save_blob(&self, batch: BatchId, digest: Digest, bytes: &[u8]) -> Result<()> {
+    /// Does not sync the file. Like every later failure of the cache, a failed write is only logged.
+    pub fn save_blob(&self, batch: BatchId, digest: Digest, bytes: &[u8]) {
+        if log_failure(self.write_blob(batch, digest, bytes)).is_none() {
+            _ = self.directory.remove_file(&hex::encode(digest.0));
+        }
+    }
+
+    fn write_blob(&self, batch: BatchId, digest: Digest, bytes: &[u8]) -> Result<()> {
         let (mut files, size) = (self.files.lock(), bytes.len() as u64);
         if files.iter().any(|file| file.digest == digest) {
             return Ok(());
@@ -90,11 +96,11 @@ impl AuditCache {
     }
 
     /// Accepts any arguments. The bytes are not verified.
-    pub fn read_part(&self, digest: &Digest, offset: u64) -> Result<Option<Vec<u8>>> {
+    pub fn read_part(&self, digest: &Digest, offset: u64) -> Option<Vec<u8>> {
         if self.files.lock().iter().all(|file| file.digest != *digest) {
-            return Ok(None);
+            return None;
         }
-        read_file_part(self.directory.get_path(&hex::encode(digest.0)), offset)
+        log_failure(read_file_part(self.directory.get_path(&hex::encode(digest.0)), offset))?
     }
 
     /// `mixing` is a state near the block that holds `transaction`.
@@ -149,14 +155,20 @@ impl AuditCache {
         self.transcripts.lock().get(&id).filter(|transcript| transcript.is_complete()).cloned()
     }
 
-    pub fn retain_batches(&self, is_retained: impl Fn(BatchId) -> bool) -> Result<()> {
+    pub fn retain_batches(&self, is_retained: impl Fn(BatchId) -> bool) {
         self.transcripts.lock().retain(|id, _| is_retained(*id));
         let mut files = self.files.lock();
         let (retained, obsolete): (_, VecDeque<_>) =
             files.drain(..).partition(|it| is_retained(it.batch));
         *files = retained;
-        obsolete.iter().try_for_each(|file| self.directory.remove_file(&hex::encode(file.digest.0)))
+        for file in obsolete {
+            log_failure(self.directory.remove_file(&hex::encode(file.digest.0)));
+        }
     }
+}
+
+fn log_failure<T>(result: Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "cannot use the audit cache")).ok()
 }
 
 impl Transcript {

@@ -1,23 +1,27 @@
 //! Downloads blobs part by part: one that only its maker has from that peer, and a committed output from
 //! all its holders at once.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::{StreamExt, stream, stream::FuturesUnordered};
-use qcf_consensus::{PeerKey, PeerSender, Runtime};
+use parking_lot::Mutex;
+use qcf_consensus::{PeerKey, PeerSender, Runtime, p2p::SLOW_FRAME_DURATION};
 use qcf_mixnet::{RowList, SLICE_ROW_COUNT};
 use qcf_protocol::Digest;
 
 use super::{BLOB_PART_SIZE, Environment, blobs::SLICE_DIGESTS_OFFSET, schedule::Schedule};
 use crate::replica::{
-    peers::messages::{Query, QueryResponse},
-    time::RoundTrips,
+    peers::{
+        MAX_TRANSFERRING_WAIT,
+        messages::{Query, QueryResponse},
+    },
+    time::{RoundTrips, to_ms},
 };
 
-/// The parts that one peer is asked for at a time, over all downloads. So its connection never holds more
-/// than 1 MiB of them ahead of a vote. That is 84 Mbit/s at a round trip of 100 ms.
+/// The parts that one peer is asked for at a time, over all downloads. That is
+/// 1 MiB, or 84 Mbit/s at a round trip of 100 ms.
 pub const WINDOW_PART_COUNT: usize = 8;
-/// The wait for one part, over all its attempts.
+/// The wait for one part, over all its attempts. It starts again while the peer is transferring.
 const PART_TIMEOUT: RoundTrips = RoundTrips(40.0);
 /// A peer refuses a query while its queue is full.
 const RETRY_INTERVAL: RoundTrips = RoundTrips(1.0);
@@ -33,12 +37,31 @@ pub struct RowDownload {
     /// The digests of the slices, as the only item.
     slice_digests: [Option<Vec<u8>>; 1],
     slices: Vec<Option<Vec<u8>>>,
+    /// The sources that timed out in the last run. They may hold the output.
+    late_sources: Mutex<BTreeSet<PeerKey>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DownloadError {
+    /// The peer says that it lacks the blob, or has sent a part of another size.
+    Denied,
+    Timeout,
 }
 
 impl RowDownload {
     pub fn new(digest: Digest, row_count: usize) -> Self {
         let slices = vec![None; row_count.div_ceil(SLICE_ROW_COUNT)];
-        Self { digest, size: RowList::get_size(row_count), slice_digests: [None], slices }
+        let (size, late_sources) = (RowList::get_size(row_count), Mutex::default());
+        Self { digest, size, slice_digests: [None], slices, late_sources }
+    }
+
+    pub fn count_missing_slices(&self) -> usize {
+        self.slices.iter().filter(|slice| slice.is_none()).count()
+    }
+
+    /// Returns whether `source` timed out in the last run.
+    pub fn has_timed_out(&self, source: &PeerKey) -> bool {
+        self.late_sources.lock().contains(source)
     }
 
     /// Returns `None` once each of `sources` has failed. A later call continues from there.
@@ -48,9 +71,15 @@ impl RowDownload {
         sources: &[PeerKey],
         failure_count: u32,
     ) -> anyhow::Result<Option<RowList>> {
-        let (digest, size) = (self.digest, self.size);
-        let download = |source: usize, range| {
-            environment.download_blob(sources[source], digest, range, failure_count)
+        let (digest, size, late_sources) = (self.digest, self.size, &self.late_sources);
+        late_sources.lock().clear();
+        let download = |source: usize, range| async move {
+            let result =
+                environment.download_blob(sources[source], digest, range, failure_count).await;
+            if result == Err(DownloadError::Timeout) {
+                late_sources.lock().insert(sources[source]);
+            }
+            result.ok()
         };
         let digests_size = self.slices.len() * size_of::<Digest>();
         let download_digests = |source, _| async move {
@@ -76,15 +105,14 @@ impl RowDownload {
 }
 
 impl<E: Runtime> Environment<E> {
-    /// Returns the bytes of `range`, which are not verified, or `None` if `peer` lacks them or is too slow.
-    /// The timeouts double with each of `failure_count`, so that any link is fast enough in the end.
+    /// Returns the bytes of `range`, which are not verified. The timeouts double with each of `failure_count`.
     pub(super) async fn download_blob(
         &self,
         peer: PeerKey,
         digest: Digest,
         range: Range<u64>,
         failure_count: u32,
-    ) -> Option<Vec<u8>> {
+    ) -> Result<Vec<u8>, DownloadError> {
         let (timeout_ms, end) =
             (self.convert_to_ms(PART_TIMEOUT) << failure_count.min(6), range.end);
         let download_part = |offset| {
@@ -98,7 +126,7 @@ impl<E: Runtime> Environment<E> {
         while let Some(part) = parts.next().await {
             bytes.extend(part?);
         }
-        Some(bytes)
+        Ok(bytes)
     }
 
     /// Fills `items`, or returns once every source has failed. `download` takes the indexes of a source and
@@ -136,23 +164,41 @@ impl<E: Runtime> Environment<E> {
         offset: u64,
         size: usize,
         timeout_ms: u64,
-    ) -> Option<Vec<u8>> {
+    ) -> Result<Vec<u8>, DownloadError> {
         let window = self.get_download_window(peer);
-        let _permit = window.acquire().await.ok()?;
-        let deadline_ms = self.get_now_ms() + timeout_ms;
-        while let Some(remaining_ms) = deadline_ms.checked_sub(self.get_now_ms()) {
-            let (query, timeout) =
-                (Query::Blob { digest, offset }, std::time::Duration::from_millis(remaining_ms));
-            if let Some(QueryResponse::Blob(part)) =
-                self.peers.send_query(&self.context, peer, query, timeout).await
-            {
-                let part = part.filter(|part| part.len() == size)?;
-                self.peers.refund_received_bytes(&peer, size);
-                return Some(part);
+        let _permit = window.acquire().await.expect("the semaphore is never closed");
+        let request_part = async {
+            loop {
+                let query = Query::Blob { digest, offset };
+                match self.peers.send_query(&self.context, peer, query, MAX_TRANSFERRING_WAIT).await
+                {
+                    Some(QueryResponse::Blob(part)) => return part,
+                    _ => self.sleep(RETRY_INTERVAL).await,
+                }
             }
-            self.sleep(RETRY_INTERVAL).await;
+        };
+        let part = tokio::select! {
+            biased;
+            part = request_part => part,
+            () = self.wait_for_silence(peer, timeout_ms) => return Err(DownloadError::Timeout),
+        };
+        let part = part.filter(|part| part.len() == size).ok_or(DownloadError::Denied)?;
+        self.peers.refund_received_bytes(&peer, size);
+        Ok(part)
+    }
+
+    /// Returns once `peer` has not been transferring for `timeout_ms`, or after [`MAX_TRANSFERRING_WAIT`].
+    /// An earlier timeout would ask again for a part that is on its way.
+    async fn wait_for_silence(&self, peer: PeerKey, timeout_ms: u64) {
+        let start_ms = self.get_now_ms();
+        let (mut deadline_ms, max_deadline_ms) =
+            (start_ms + timeout_ms, start_ms + timeout_ms.max(to_ms(MAX_TRANSFERRING_WAIT)));
+        while let Some(remaining_ms @ 1..) = deadline_ms.checked_sub(self.get_now_ms()) {
+            self.context.sleep(Duration::from_millis(remaining_ms).min(SLOW_FRAME_DURATION)).await;
+            if self.peers.is_transferring(&peer) {
+                deadline_ms = max_deadline_ms.min(self.get_now_ms() + timeout_ms);
+            }
         }
-        None
     }
 }
 

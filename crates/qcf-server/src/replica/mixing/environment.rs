@@ -33,7 +33,7 @@ use crate::replica::{
 };
 use crate::{hooks::Hooks, ledger::mixing::Batch};
 
-/// Longer than the age at which the replica gossips a repeated payload again.
+/// The replica ignores a repeat of what it still holds, until that is due to be gossiped again.
 pub const RESUBMISSION_INTERVAL: RoundTrips = RoundTrips(12.0);
 
 pub struct Environment<E: Runtime> {
@@ -191,7 +191,7 @@ impl<E: Runtime> Environment<E> {
     ) -> anyhow::Result<T> {
         let mut rng = StdRng::from_rng(&mut self.context.child("random"));
         let permit = self.workers.acquire(priority).await;
-        self.run_blocking(move || permit.run(cost, || operation(&mut rng))).await
+        self.run_blocking(move || Ok(permit.run(cost, || operation(&mut rng)))).await
     }
 
     /// Submits `transaction` once. A block may never take it.

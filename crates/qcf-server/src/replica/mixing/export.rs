@@ -91,7 +91,7 @@ pub async fn serve_exports<E: Runtime>(environment: Arc<Environment<E>>) -> Resu
                 cache.retain_batches(|id| {
                     let slot = tip.network.get_mixing_slot(id.slot);
                     slot.is_ok_and(|slot| tip.ledger.get_length(slot.get_envelope_log()) > 0)
-                })?;
+                });
             }
             Ok(take_request(&directory))
         };
@@ -274,7 +274,7 @@ impl<E: Runtime> Exporter<'_, E> {
             let parts = (0..size as u64)
                 .step_by(BLOB_PART_SIZE)
                 .map(|offset| cache.read_part(&digest, offset));
-            Ok(verify(parts.collect::<Result<Option<Vec<_>>, _>>()?.map(|parts| parts.concat())))
+            Ok(verify(parts.collect::<Option<Vec<_>>>().map(|parts| parts.concat())))
         };
         if let Some(bytes) = environment.run_blocking(read).await? {
             return Ok(bytes);
@@ -285,7 +285,7 @@ impl<E: Runtime> Exporter<'_, E> {
         peers.sort_by_key(|peer| !roster.find_index(peer).is_some_and(|it| attesters.contains(it)));
         for peer in peers {
             let bytes = environment.download_blob(peer, digest, 0..size as u64, 0).await;
-            if let Some(bytes) = environment.run_blocking(move || Ok(verify(bytes))).await? {
+            if let Some(bytes) = environment.run_blocking(move || Ok(verify(bytes.ok()))).await? {
                 return Ok(bytes);
             }
         }

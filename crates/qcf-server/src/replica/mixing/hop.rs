@@ -195,8 +195,8 @@ impl<E: Runtime> Step<E> {
         let cache = self.environment.get_audit_cache().clone();
         let save = move || {
             blobs.save_output(statement.hop, &output)?;
-            cache.save_blob(statement.hop.batch, statement.output_digest, output.as_bytes())?;
-            cache.save_blob(statement.hop.batch, statement.proof_digest, proof.as_bytes())?;
+            cache.save_blob(statement.hop.batch, statement.output_digest, output.as_bytes());
+            cache.save_blob(statement.hop.batch, statement.proof_digest, proof.as_bytes());
             Ok(keys.signing_key.sign(&statement.encode_attestation(&network)))
         };
         self.environment.run_blocking(save).await

@@ -7,7 +7,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use qcf_consensus::{PeerKey, Runtime};
+use qcf_consensus::{PeerKey, PeerSender, Runtime};
 use qcf_crypto::multisig::Signature;
 use qcf_mixnet::CheckShare;
 use qcf_protocol::{
@@ -32,6 +32,10 @@ const RETRY_INTERVAL: RoundTrips = RoundTrips(2.0);
 const HEDGE_COUNT: u64 = 3;
 /// Once most have answered, the others get as long again, and this much more.
 const STRAGGLER_DELAY: RoundTrips = RoundTrips(10.0);
+/// How long slow transfers can postpone asking more peers, for each row. A link of 1 Mbit/s carries a hop in
+/// that time.
+const MAX_ROW_TRANSFER_MS: u64 = 4;
+const TRANSFER_POLL_INTERVAL: RoundTrips = RoundTrips(5.0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JobRequest {
@@ -191,6 +195,8 @@ impl<E: Runtime> Step<E> {
 
     /// Returns the values of f + 1 of `servers`. It asks that many, one more for each that yields `None`,
     /// and twice as many as are missing whenever some are late. Those that fail or are late are penalized.
+    /// While no peer has answered, the time of transfers with them counts twice before any is late: on a slow
+    /// link, further peers would only divide its rate.
     /// `obtain_value` also gets the number of times that the server has failed.
     pub async fn collect_values<T, F: Future<Output = anyhow::Result<Option<T>>>>(
         &self,
@@ -208,6 +214,9 @@ impl<E: Runtime> Step<E> {
         let (start_ms, interval_ms) = (environment.get_now_ms(), self.timeout_ms / HEDGE_COUNT);
         let (mut timer, mut start_count) = (create_timer(interval_ms), self.threshold);
         let mut awaited = BTreeSet::new();
+        let max_transfer_ms = MAX_ROW_TRANSFER_MS * self.batch.count_rows() as u64;
+        let (mut poll_timer, mut transfer_ms) =
+            (environment.sleep(TRANSFER_POLL_INTERVAL).boxed(), 0);
         while values.len() < self.threshold {
             for (server, failure_count) in
                 unasked.drain(..std::mem::take(&mut start_count).min(unasked.len()))
@@ -234,7 +243,20 @@ impl<E: Runtime> Step<E> {
                         timer = create_timer(delay_ms);
                     }
                 }
+                () = &mut poll_timer => {
+                    poll_timer = environment.sleep(TRANSFER_POLL_INTERVAL).boxed();
+                    if awaited.iter().any(|&server| self.has_transfer(server)) {
+                        transfer_ms = environment.get_now_ms().saturating_sub(start_ms);
+                    }
+                }
                 () = &mut timer => {
+                    let elapsed_ms = environment.get_now_ms().saturating_sub(start_ms);
+                    if elapsed_ms < max_transfer_ms.min(2 * transfer_ms)
+                        && values.iter().all(|(server, _)| *server == self.own_index)
+                    {
+                        timer = environment.sleep(TRANSFER_POLL_INTERVAL).boxed();
+                        continue;
+                    }
                     std::mem::take(&mut awaited).into_iter().for_each(penalize);
                     unasked.extend(failed.drain(..));
                     (timer, start_count) = (create_timer(interval_ms), 2 * (self.threshold - values.len()));
@@ -242,6 +264,13 @@ impl<E: Runtime> Step<E> {
             }
         }
         Ok(values)
+    }
+
+    /// Returns whether bulk data is on its way to or from `server`.
+    fn has_transfer(&self, server: ServerIndex) -> bool {
+        let (peers, peer) = (&self.environment.peers, self.get_peer_key(server));
+        server != self.own_index
+            && (peers.has_unsent_response(&peer) || peers.is_transferring(&peer))
     }
 }
 

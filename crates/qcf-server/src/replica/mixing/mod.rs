@@ -41,9 +41,7 @@ use qcf_mixnet::KeySet;
 use qcf_protocol::mixing::{BatchId, HopId, ProofKind, Transaction};
 use tokio::sync::mpsc;
 
-use self::{
-    audit_cache::AuditCache, environment::RolePenalties, step::Step, turns::list_hop_order,
-};
+use self::{audit_cache::AuditCache, environment::RolePenalties, step::Step};
 pub use self::{
     blobs::{BLOB_PART_SIZE, BlobStore, SLICE_DIGESTS_OFFSET},
     claims::{ClaimedValue, SignedClaim, SliceClaim, hash_check_share, hash_share_list},
@@ -51,6 +49,7 @@ pub use self::{
     export::{ExportFiles, ExportRequest, ExportResult, ExportedBatch},
     jobs::{BlobReference, JobQuery, JobRequest, JobResult},
     status::MixingStatus,
+    turns::list_hop_order,
     upload::PartQuery,
 };
 use super::{

@@ -237,7 +237,10 @@ impl<E: Runtime> Step<E> {
         let attestation = self.environment.compute(self.get_priority(false), cost, attest).await?;
         if let Some((SliceStatement { plaintexts_digest, .. }, ..)) = attestation {
             let (cache, batch) = (self.environment.get_audit_cache().clone(), self.id.batch);
-            let save = move || Ok(cache.save_blob(batch, plaintexts_digest, &bytes)?);
+            let save = move || {
+                cache.save_blob(batch, plaintexts_digest, &bytes);
+                Ok(())
+            };
             self.environment.run_blocking(save).await?;
         }
         Ok(attestation)
@@ -318,7 +321,8 @@ impl<E: Runtime> Step<E> {
     ) -> Option<T> {
         let size = Some(u64::from(size)).filter(|&size| size <= MAX_BLOB_SIZE as u64)?;
         let peer = self.get_peer_key(server);
-        let bytes = self.environment.download_blob(peer, digest, 0..size, failure_count).await?;
+        let bytes =
+            self.environment.download_blob(peer, digest, 0..size, failure_count).await.ok()?;
         borsh::from_slice(&bytes).ok().filter(|value| compute_digest(value) == digest)
     }
 }

@@ -33,6 +33,13 @@ const TICK_INTERVAL: RoundTrips = RoundTrips(2.0);
 const MAX_COMMIT_INTERVAL: RoundTrips = RoundTrips(10.0);
 /// The pause after every peer has failed to supply a hop's output.
 const DOWNLOAD_RETRY_INTERVAL: RoundTrips = RoundTrips(20.0);
+/// An output is lost after this many downloads in a row in which each attester denied it, sent wrong bytes
+/// or was disconnected.
+const DENIED_DOWNLOAD_COUNT: u32 = 3;
+/// An attester that timed out may be honest, so the output is then lost only after this many downloads in a
+/// row without a new slice. That takes two minutes, and one more download in each later attempt.
+const STALLED_DOWNLOAD_COUNT: u32 = 5;
+const MAX_STALLED_DOWNLOAD_COUNT: u32 = 8;
 
 pub struct Step<E: Runtime> {
     pub environment: Arc<Environment<E>>,
@@ -349,7 +356,11 @@ impl<E: Runtime> Step<E> {
 
     async fn download_output(&self, output: HopOutput) -> anyhow::Result<RowList> {
         let mut download = RowDownload::new(output.digest, self.batch.count_rows());
+        let (mut denied_count, mut stalled_count) = (0, 0);
+        let max_stalled_count =
+            STALLED_DOWNLOAD_COUNT.saturating_add(self.id.attempt).min(MAX_STALLED_DOWNLOAD_COUNT);
         for failure_count in 0.. {
+            let missing_count = download.count_missing_slices();
             let (mut servers, connected) =
                 (self.list_responders(0).split_off(1), self.list_connected_servers());
             servers.retain(|&server| connected.contains(server));
@@ -359,7 +370,16 @@ impl<E: Runtime> Step<E> {
             if let Some(rows) = download.run(&self.environment, &sources, failure_count).await? {
                 return Ok(rows);
             }
-            self.output_loss.notify_one();
+            let is_late = |server| download.has_timed_out(&self.get_peer_key(server));
+            denied_count = if output.attesters.iter().any(is_late) { 0 } else { denied_count + 1 };
+            stalled_count += 1;
+            if download.count_missing_slices() < missing_count {
+                (denied_count, stalled_count) = (0, 0);
+            }
+            // A report cannot be withdrawn, and a quorum of them discards every hop.
+            if denied_count >= DENIED_DOWNLOAD_COUNT || stalled_count >= max_stalled_count {
+                self.output_loss.notify_one();
+            }
             self.environment.sleep(DOWNLOAD_RETRY_INTERVAL).await;
         }
         unreachable!("2^32 attempts outlast any step")

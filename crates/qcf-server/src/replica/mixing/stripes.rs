@@ -11,7 +11,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use qcf_consensus::Runtime;
 use qcf_crypto::hash::{encode_labeled, hash_labeled, hash_parts};
 use qcf_mixnet::{RowList, ShuffleProof};
@@ -80,7 +80,7 @@ impl<E: Runtime> Step<E> {
         let (environment, row_count) = (&self.environment, self.batch.count_rows());
         let download_from_author = |digest, size: usize| {
             let author = self.get_peer_key(statement.author);
-            environment.download_blob(author, digest, 0..size as u64, failure_count)
+            environment.download_blob(author, digest, 0..size as u64, failure_count).map(Result::ok)
         };
         let output_size = RowList::get_size(row_count);
         let Some(ranges) = self.list_stripe_ranges() else {
@@ -149,8 +149,8 @@ impl<E: Runtime> Step<E> {
         let download = async {
             loop {
                 match environment.download_blob(peer, name, 0..size as u64, 0).await {
-                    Some(bytes) => return bytes,
-                    None => environment.sleep(POLL_INTERVAL).await,
+                    Ok(bytes) => return bytes,
+                    Err(_) => environment.sleep(POLL_INTERVAL).await,
                 }
             }
         };

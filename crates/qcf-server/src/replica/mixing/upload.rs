@@ -67,7 +67,7 @@ async fn answer_query<E: Runtime>(
     let start_time = environment.context.current();
     let answer = move || {
         let part = match blobs.read_part(&query.digest, query.offset)? {
-            None => cache.read_part(&query.digest, query.offset)?,
+            None => cache.read_part(&query.digest, query.offset),
             part => part,
         };
         let size = part.as_ref().map_or(0, Vec::len);

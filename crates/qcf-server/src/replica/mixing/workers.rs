@@ -7,11 +7,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
 use parking_lot::Mutex;
 use qcf_crypto::meter;
 use qcf_protocol::mixing::BatchId;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
 /// The niceness of the threads. A busy core gives them a tenth of its time.
@@ -65,14 +64,9 @@ impl WorkerQueue {
 
 impl Permit {
     /// Blocks until `operation` has run on the pool.
-    pub fn run<T: Send>(
-        self,
-        cost: Duration,
-        operation: impl FnOnce() -> T + Send,
-    ) -> anyhow::Result<T> {
-        let pool = get_pool(cost)?;
+    pub fn run<T: Send>(self, cost: Duration, operation: impl FnOnce() -> T + Send) -> T {
         meter::add(cost);
-        Ok(pool.install(operation))
+        run_on_pool(get_pool(cost), operation)
     }
 }
 
@@ -94,7 +88,21 @@ impl Drop for Permit {
     }
 }
 
-fn get_pool(cost: Duration) -> anyhow::Result<&'static ThreadPool> {
+/// While no thread can start, `operation` runs on the global pool, which the server starts at once.
+fn run_on_pool<T: Send>(
+    pool: Result<&ThreadPool, ThreadPoolBuildError>,
+    operation: impl FnOnce() -> T + Send,
+) -> T {
+    match pool {
+        Ok(pool) => pool.install(operation),
+        Err(error) => {
+            tracing::warn!(%error, "cannot start the threads that mix; using the shared threads");
+            rayon::scope(|_| operation())
+        }
+    }
+}
+
+fn get_pool(cost: Duration) -> Result<&'static ThreadPool, ThreadPoolBuildError> {
     static POOLS: [OnceLock<ThreadPool>; POOL_SIZES.len()] = [const { OnceLock::new() }; _];
     let index = POOL_SIZES.partition_point(|(max_cost, _)| *max_cost < cost);
     if let Some(pool) = POOLS[index].get() {
@@ -105,8 +113,7 @@ fn get_pool(cost: Duration) -> anyhow::Result<&'static ThreadPool> {
         .thread_name(|_| "qcf-mixing".into())
         // On Linux this applies to the calling thread alone.
         .start_handler(|_| _ = rustix::process::setpriority_process(None, NICENESS))
-        .build()
-        .context("cannot start the threads that mix")?;
+        .build()?;
     Ok(POOLS[index].get_or_init(|| pool))
 }
 
@@ -118,10 +125,18 @@ mod tests {
 
     #[test]
     fn a_small_operation_runs_on_one_thread_and_a_large_one_on_all() {
-        let count_threads = |cost_ms| {
-            Permit(None).run(Duration::from_millis(cost_ms), rayon::current_num_threads).unwrap()
-        };
+        let count_threads =
+            |cost_ms| Permit(None).run(Duration::from_millis(cost_ms), rayon::current_num_threads);
         assert_eq!([1, 10_000].map(count_threads), [1, rayon::current_num_threads()]);
+    }
+
+    /// journal/bugs/fixed/server/core-101.md
+    #[test]
+    fn an_operation_runs_although_no_thread_can_start() {
+        let builder =
+            ThreadPoolBuilder::new().spawn_handler(|_| Err(std::io::ErrorKind::WouldBlock.into()));
+        let error = builder.build().unwrap_err();
+        assert_eq!(run_on_pool(Err(error), || rayon::join(|| 1, || 2)), (1, 2));
     }
 
     #[test]

@@ -237,7 +237,7 @@ impl<E: Runtime> Replica<E> {
         let mut message = decode_pending(bytes)?;
         // A member of a pending roster gossips only its steps in a reshare.
         if self.epoch.find_index(&peer).is_none() {
-            (message.submissions, message.groups) = Default::default();
+            (message.submissions, message.groups, message.held_keys) = Default::default();
             (message.transactions).retain(|it| {
                 matches!(**it, Transaction::Statement(_) | Transaction::ReshareStep(_))
             });
@@ -245,6 +245,7 @@ impl<E: Runtime> Replica<E> {
         if let Some((index, root)) = self.epoch.find_index(&peer).zip(message.nonce_root) {
             self.pending.nonces.insert_peer_root(index, root, self.time.now_ms);
         }
+        self.large_gossip.record_announcement(peer, message.held_keys, &self.time);
         let candidates = self.offer_payloads(Payload::join_lists(
             message.submissions,
             message.groups,

@@ -39,6 +39,8 @@ pub const MAX_PENDING_RECORD_COUNT: usize = 256;
 pub const MAX_PENDING_GROUP_COUNT: usize = 8;
 /// Holds a slice, which is the largest transaction.
 pub const MAX_PENDING_TRANSACTIONS_SIZE: usize = 400 << 10;
+/// Keeps a message with that many keys below `MIN_PACED_SIZE`.
+pub const MAX_HELD_KEY_COUNT: usize = 1000;
 /// The most records with work that an honest leader proposes.
 pub const MAX_COMPACT_SUBMISSION_COUNT: usize = 1024;
 /// The payloads that a [`CompactBlock`] names.
@@ -93,6 +95,9 @@ pub struct PendingMessage {
     pub groups: Vec<Arc<RecordGroup>>,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_PENDING_RECORD_COUNT>")]
     pub transactions: Vec<Arc<Transaction>>,
+    /// The large transactions in the sender's mempool. Unless it is empty, it replaces the earlier list.
+    #[borsh(deserialize_with = "read_list::<_, _, MAX_HELD_KEY_COUNT>")]
+    pub held_keys: Vec<RecordKey>,
 }
 
 /// A query or its response, with the id that pairs them, on `Channel::Recovery`.

@@ -54,6 +54,8 @@ pub struct Peers {
     unsent_budgets: Mutex<HashMap<PeerKey, Arc<Semaphore>>>,
     /// The peers that were blocked since [`Self::take_blocked_peers`].
     blocked_peers: Mutex<Vec<PeerKey>>,
+    /// Those of [`Self::send_to_members`], each with the height at which it was sent.
+    guest_transactions: Mutex<Vec<(u64, Arc<Transaction>)>>,
 }
 
 pub struct PendingQuery {
@@ -85,7 +87,14 @@ impl AsRef<[u8]> for UnsentResponse {
 
 impl Peers {
     /// Gossips `transaction` for a server that proposes no block. The members that expect it admit it.
+    /// It is sent once for each height of `tip`, so not again and again during an outage.
     pub fn send_to_members(&self, tip: &Tip, transaction: Arc<Transaction>) {
+        let mut sent = self.guest_transactions.lock();
+        sent.retain(|(height, _)| *height == tip.ledger.height);
+        if sent.iter().any(|(_, earlier)| *earlier == transaction) {
+            return;
+        }
+        sent.push((tip.ledger.height, transaction.clone()));
         let members = tip.network.get_config().roster.members.iter();
         let recipients = Vec::from_iter(members.map(|member| member.descriptor.identity_key));
         let message =
@@ -104,6 +113,7 @@ impl Peers {
             answered_times: Mutex::default(),
             unsent_budgets: Mutex::default(),
             blocked_peers: Mutex::default(),
+            guest_transactions: Mutex::default(),
         }
     }
 
@@ -183,9 +193,20 @@ impl Peers {
     /// Returns the peers whose response with blocks is late. On a slow link, another query would only
     /// queue the same blocks behind it.
     pub fn list_late_block_senders(&self, time: &Time) -> Vec<PeerKey> {
+        self.list_late_senders(QueryKind::Blocks, time)
+    }
+
+    /// Returns whether a further query for blocks or payloads would queue behind a late response of that `kind`.
+    pub fn is_late_with(&self, peer: &PeerKey, kind: QueryKind, time: &Time) -> bool {
+        // The query for payloads may have been lost, and no other peer can answer the next one.
+        (kind == QueryKind::Blocks || self.is_transferring(peer))
+            && self.list_late_senders(kind, time).contains(peer)
+    }
+
+    fn list_late_senders(&self, kind: QueryKind, time: &Time) -> Vec<PeerKey> {
         let is_late = |pending: &PendingQuery| {
             let late_ms = time.subtract(BLOCKS_RESPONSE_TIME);
-            pending.query.get_kind() == QueryKind::Blocks
+            pending.query.get_kind() == kind
                 && matches!(pending.requester, Requester::EventLoop { sent_ms, .. } if sent_ms < late_ms)
         };
         let queries = self.queries.lock();
@@ -205,6 +226,12 @@ impl Peers {
             self.send(Channel::Recovery, &[peer], bytes);
         }
         size
+    }
+
+    /// Returns whether a response to `peer` waits in the send queue.
+    pub fn has_unsent_response(&self, peer: &PeerKey) -> bool {
+        let budgets = self.unsent_budgets.lock();
+        budgets.get(peer).is_some_and(|budget| budget.available_permits() < MAX_UNSENT_SIZE)
     }
 
     pub fn take_blocked_peers(&self) -> Vec<PeerKey> {

@@ -1,4 +1,5 @@
 //! Decides when the payloads and nonce roots of this server's clients go to which peers.
+//! [`LargeGossip`](super::large_gossip::LargeGossip) sends the large transactions.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -21,7 +22,7 @@ use crate::replica::{
 const TARGET_LEADER_COUNT: usize = 3;
 /// The least time between two messages to a peer: it bounds the messages under load at little
 /// latency.
-const FLUSH_INTERVAL: RoundTrips = RoundTrips(0.2);
+pub(super) const FLUSH_INTERVAL: RoundTrips = RoundTrips(0.2);
 
 /// The state of one epoch.
 pub struct Gossip {
@@ -124,7 +125,11 @@ impl Gossip {
         for ((first_sequence, has_nonce_root), recipients) in audiences {
             let entries = first_sequence
                 .into_iter()
-                .flat_map(|first| pending.mempool.list_own_entries(first));
+                .flat_map(|first| pending.mempool.list_own_entries(first))
+                .filter(|entry| {
+                    self.dissemination == Dissemination::WholeBlocks
+                        || !entry.candidate.payload.is_large()
+                });
             let Body { submissions, groups, transactions, .. } =
                 Payload::split_list(entries.map(|entry| entry.candidate.payload.clone()));
             let mut submissions = submissions.chunks(MAX_PENDING_RECORD_COUNT);
@@ -134,11 +139,11 @@ impl Gossip {
             while nonce_root.is_some() || submissions.len() + groups.len() + transactions.len() > 0
             {
                 let message = PendingMessage {
-                    change: None,
                     nonce_root: nonce_root.take(),
                     submissions: submissions.next().unwrap_or_default().to_vec(),
                     groups: groups.next().unwrap_or_default().to_vec(),
                     transactions: take_transactions(&mut transactions),
+                    ..PendingMessage::default()
                 };
                 messages.push((recipients.clone(), message));
             }

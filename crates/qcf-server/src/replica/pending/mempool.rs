@@ -5,7 +5,7 @@
 //! A payload is stored once, and is in a queue of every origin
 //! that sent it. Capacities are fixed, so nothing that one origin or exit does affects another.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use qcf_consensus::PeerKey;
 use qcf_crypto::ed25519;
@@ -47,6 +47,8 @@ pub struct Entry {
     pub candidate: Candidate,
     /// When this server's client last submitted it, or else when it last entered a peer's queue.
     pub arrival_ms: u64,
+    /// How often this server has gossiped it again.
+    pub repeat_count: u32,
     kind: QueueKind,
     /// Each origin that sent it, with its sequence number in that origin's queue.
     origins: Vec<(Option<PeerKey>, u64)>,
@@ -79,6 +81,8 @@ pub struct Mempool {
     /// By entry number, which is the order of arrival.
     entries: BTreeMap<u64, Entry>,
     entry_numbers: HashMap<RecordKey, u64>,
+    /// Those of the entries whose payload [is large](Payload::is_large).
+    large_numbers: BTreeSet<u64>,
     /// Each maps sequence numbers to entry numbers. None is empty.
     queues: BTreeMap<QueueId, BTreeMap<u64, u64>>,
     /// Shared by all queues. An entry's number is its first sequence number.
@@ -118,14 +122,26 @@ impl TransactionKind {
 
 impl Entry {
     pub fn is_own(&self) -> bool {
-        self.origins.iter().any(|(origin, _)| origin.is_none())
+        self.list_origins().any(|origin| origin.is_none())
+    }
+
+    pub fn list_origins(&self) -> impl Iterator<Item = Option<PeerKey>> {
+        self.origins.iter().map(|(origin, _)| *origin)
     }
 }
 
 impl Mempool {
     pub fn new(server_count: usize) -> Self {
-        let (entries, entry_numbers, queues) = Default::default();
-        Self { server_count, entries, entry_numbers, queues, next_sequence: 0, scan_start: 0 }
+        let (entries, entry_numbers, large_numbers, queues) = Default::default();
+        Self {
+            server_count,
+            entries,
+            entry_numbers,
+            large_numbers,
+            queues,
+            next_sequence: 0,
+            scan_start: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -154,6 +170,11 @@ impl Mempool {
             cursors.extend((numbers.len() > 0).then_some((origin, numbers)));
             Some((origin, entry))
         })
+    }
+
+    /// Returns them oldest first.
+    pub fn list_large_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.large_numbers.iter().map(|number| &self.entries[number])
     }
 
     /// Returns the sequence number after that of the latest entry of this server's clients.
@@ -200,7 +221,9 @@ impl Mempool {
         if !self.entry_numbers.contains_key(&key) && self.has_capacity(origin, kind) {
             let (origins, waiters) = (Vec::new(), Vec::new());
             self.entry_numbers.insert(key, self.next_sequence);
-            let entry = Entry { candidate, arrival_ms: now_ms, kind, origins, waiters };
+            self.large_numbers.extend(candidate.payload.is_large().then_some(self.next_sequence));
+            let entry =
+                Entry { candidate, arrival_ms: now_ms, repeat_count: 0, kind, origins, waiters };
             self.entries.insert(self.next_sequence, entry);
         }
         self.enqueue_entry(&key, origin, now_ms)
@@ -223,6 +246,7 @@ impl Mempool {
         let queue = self.queues.entry((origin, entry.kind)).or_default();
         if let Some(index) = index {
             queue.remove(&entry.origins.swap_remove(index).1);
+            entry.repeat_count = entry.repeat_count.saturating_add(1);
         }
         queue.insert(self.next_sequence, number);
         entry.origins.push((origin, self.next_sequence));
@@ -246,6 +270,7 @@ impl Mempool {
     pub fn resolve_entry(&mut self, key: &RecordKey, get_outcome: impl Fn(&Candidate) -> Outcome) {
         let Some(number) = self.entry_numbers.remove(key) else { return };
         let entry = self.entries.remove(&number).expect("each key has an entry");
+        self.large_numbers.remove(&number);
         for (origin, sequence) in entry.origins {
             let queue =
                 self.queues.get_mut(&(origin, entry.kind)).expect("each origin has a queue");

@@ -2,6 +2,7 @@
 
 mod envelopes;
 pub(super) mod gossip;
+pub(super) mod large_gossip;
 pub(super) mod mempool;
 pub(super) mod nonces;
 pub(super) mod pending_pool;

@@ -1,7 +1,7 @@
 //! The payloads, nonces and change that wait for a block, with the rules by which they enter and
 //! leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qcf_consensus::PeerKey;
 use qcf_protocol::{
@@ -24,8 +24,9 @@ use crate::replica::{
     time::{RoundTrips, Time},
 };
 
-/// A record that a client repeats after this long is sent to the peers again.
+/// The least time before a payload is sent to the peers again. It doubles with each repeat, this often.
 const RESEND_AGE: RoundTrips = RoundTrips(10.0);
+const MAX_RESEND_DOUBLING_COUNT: u32 = 5;
 /// A client's copy of what a peer has just gossiped is gossiped only after this long. A block has usually
 /// taken it by then, unless that peer is faulty and has sent it to few servers.
 const COPY_DELAY: RoundTrips = RoundTrips(5.0);
@@ -40,6 +41,9 @@ pub struct PendingPool {
     /// The proofs of every entry are valid in the latest epoch.
     pub mempool: Mempool,
     pub nonces: NoncePool,
+    /// The large transactions that enough servers hold.
+    pub proposable_keys: BTreeSet<RecordKey>,
+    last_commit_ms: u64,
     /// When each entry that waits for [`COPY_DELAY`] joins this server's own queue.
     deferred_due_ms: BTreeMap<RecordKey, u64>,
     /// Verified, and leads to the next epoch.
@@ -62,6 +66,8 @@ impl PendingPool {
         Self {
             mempool: Mempool::new(epoch.get_server_count()),
             nonces: NoncePool::default(),
+            proposable_keys: BTreeSet::new(),
+            last_commit_ms: 0,
             deferred_due_ms: BTreeMap::new(),
             change: None,
             is_change_unsent: false,
@@ -128,6 +134,7 @@ impl PendingPool {
 
     /// `view` has committed `executed`.
     pub fn remove_committed_payloads(&mut self, executed: &Executed, view: ChainView) {
+        self.last_commit_ms = view.time.now_ms;
         // The index has dropped a record that expired in a later block of the same commit.
         let get_outcome =
             |candidate: &_| view.find_positions(candidate).unwrap_or(Err(Rejection::Expired));
@@ -194,16 +201,25 @@ impl PendingPool {
         }
     }
 
+    /// Returns whether a payload that last left at `sent_ms` may be sent again. Without a commit since then,
+    /// nothing suggests that it was lost.
+    pub fn is_repeat_due(&self, sent_ms: u64, repeat_count: u32, time: &Time) -> bool {
+        let factor = f64::from(1 << repeat_count.min(MAX_RESEND_DOUBLING_COUNT));
+        sent_ms < self.last_commit_ms && sent_ms <= time.subtract(RoundTrips(RESEND_AGE.0 * factor))
+    }
+
     fn admit_client_payload(
         &mut self,
         candidate: Candidate,
         view: ChainView,
     ) -> Result<(), Rejection> {
         let (key, oldest_ms) = (candidate.get_key(), view.time.subtract(RESEND_AGE));
-        let recent_entry = self.mempool.get_entry(&key).filter(|it| it.arrival_ms > oldest_ms);
-        if recent_entry.is_some_and(Entry::is_own) {
+        let entry = self.mempool.get_entry(&key);
+        let is_due = |it: &Entry| self.is_repeat_due(it.arrival_ms, it.repeat_count, view.time);
+        if entry.is_some_and(|entry| entry.is_own() && !is_due(entry)) {
             return Ok(());
         }
+        let recent_entry = entry.filter(|it| it.arrival_ms > oldest_ms);
         // A record that waited here to become valid would look like a backlog to the relays.
         view.check_payload(&candidate.payload, 0)?;
         // So would many requests that wait for one deferred payload, so the second ends the delay.
@@ -351,6 +367,25 @@ mod tests {
         commit_body(&mut pool, &mut fixture, body);
         for mut outcome in outcomes {
             assert_eq!(outcome.try_recv(), Ok(Ok((1, vec![0]))));
+        }
+    }
+
+    /// journal/bugs/fixed/server/limits-2.md
+    #[test]
+    fn a_repeated_payload_is_gossiped_again_only_after_a_commit_and_at_doubling_intervals() {
+        for (has_commits, expected_times_s) in [(false, &[0][..]), (true, &[0, 1, 3, 7, 15, 31])] {
+            let (mut fixture, mut pool) = create_pool(4);
+            let (submission, mut times_s) = (fixture.create_submissions(1).remove(0), Vec::new());
+            for time_s in 0..40 {
+                let earlier_end = pool.mempool.get_own_end();
+                submit_payload(&mut pool, &fixture, submission.clone());
+                times_s.extend((pool.mempool.get_own_end() > earlier_end).then_some(time_s));
+                fixture.advance_time(1000);
+                if has_commits {
+                    pool.last_commit_ms = fixture.time.now_ms;
+                }
+            }
+            assert_eq!(times_s, expected_times_s);
         }
     }
 

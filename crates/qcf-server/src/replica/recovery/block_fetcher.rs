@@ -41,6 +41,8 @@ struct Fetch {
     /// Each with whether it was asked for the whole block.
     holders: Vec<(PeerKey, bool)>,
     has_sent_query: bool,
+    /// Whether it was requested as more than the latest proposal.
+    is_required: bool,
     due_ms: u64,
     /// The end of the wait for the proposer's payloads.
     payloads_deadline_ms: u64,
@@ -55,6 +57,7 @@ impl BlockFetcher {
         let due_ms = time.add(FETCH_DELAY);
         let fetch = self.fetches.entry(digest).or_insert(Fetch { due_ms, ..Fetch::default() });
         fetch.request_ms = time.now_ms;
+        fetch.is_required |= !matches!(holders, Holders::Proposer(_));
         let holders = match &holders {
             Holders::Unknown => &[],
             Holders::Proposer(proposer) => {
@@ -82,6 +85,7 @@ impl BlockFetcher {
         chain: &Chain,
         assembler: &mut ProposalAssembler,
         list_connected_peers: impl Fn() -> Vec<PeerKey>,
+        is_transferring: impl Fn(&PeerKey) -> bool,
         rng: &mut impl Rng,
         time: &Time,
     ) -> Vec<(PeerKey, Query)> {
@@ -104,6 +108,14 @@ impl BlockFetcher {
                 let has_other_holder = fetch.holders.iter().any(|(_, is_asked)| !is_asked);
                 fetch.due_ms =
                     time.add(if has_other_holder { PAYLOADS_TIMEOUT } else { RETRY_INTERVAL });
+                continue;
+            }
+            // On a slow link, whole blocks would only queue behind the proposer's response.
+            if is_retry
+                && !fetch.is_required
+                && fetch.proposer.as_ref().is_some_and(&is_transferring)
+            {
+                fetch.due_ms = time.add(FETCH_DELAY);
                 continue;
             }
             fetch.due_ms = time.add(RETRY_INTERVAL);
@@ -152,6 +164,7 @@ mod tests {
         executed: Arc<Executed>,
         assembler: ProposalAssembler,
         fetcher: BlockFetcher,
+        is_transferring: bool,
     }
 
     impl Scenario {
@@ -162,7 +175,13 @@ mod tests {
             let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
             assembler.claim_view(1);
             assembler.insert_proposal(Box::new(create_compact_block(&executed)), &Mempool::new(4));
-            Self { fixture, executed, assembler, fetcher: BlockFetcher::default() }
+            Self {
+                fixture,
+                executed,
+                assembler,
+                fetcher: BlockFetcher::default(),
+                is_transferring: false,
+            }
         }
 
         /// Requests the block, and returns the queries that are due `delay_ms` later.
@@ -171,7 +190,14 @@ mod tests {
             self.fixture.advance_time(delay_ms);
             let Fixture { epoch, chain, rng, time, .. } = &mut self.fixture;
             let list_peers = || epoch.list_peer_keys().split_off(2);
-            self.fetcher.take_due_queries(chain, &mut self.assembler, list_peers, rng, time)
+            self.fetcher.take_due_queries(
+                chain,
+                &mut self.assembler,
+                list_peers,
+                |_| self.is_transferring,
+                rng,
+                time,
+            )
         }
     }
 
@@ -191,6 +217,14 @@ mod tests {
                 Query::Blocks { digest, above_height: 0, known_block: None }
             ))
         );
+    }
+
+    #[test]
+    fn while_the_proposer_is_transferring_only_a_notarized_block_is_asked_of_others() {
+        let mut scenario = Scenario { is_transferring: true, ..Scenario::new() };
+        let holders = Holders::Proposer(scenario.fixture.get_key(1));
+        assert_eq!([15, 200, 200].map(|it| scenario.request_block(holders, it).len()), [1, 0, 0]);
+        assert_eq!(scenario.request_block(Holders::Unknown, 15).len(), RETRY_PEER_COUNT + 1);
     }
 
     #[test]

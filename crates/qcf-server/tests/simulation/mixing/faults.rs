@@ -44,11 +44,7 @@ fn a_batch_whose_output_is_damaged_everywhere_starts_again() {
         Setup::for_mixing(7).run(async |cluster| {
             run_until_hop(cluster, hop_count).await;
             for server in 0..7 {
-                cluster.crash_server(server).await;
-                let disk = &cluster.servers[server].disk;
-                list_tree(&disk.data.path().join("mixing"))
-                    .into_iter()
-                    .for_each(|path| disk.invert_byte(path, 0));
+                damage_outputs(cluster, server).await;
             }
             for server in 0..7 {
                 cluster.start_server(server).await;
@@ -64,6 +60,19 @@ fn a_batch_whose_output_is_damaged_everywhere_starts_again() {
             cluster.wait_for_deliveries(60_000).await;
         });
     }
+}
+
+/// journal/bugs/fixed/mixing/audit-cache-1.md
+#[test]
+fn a_server_that_cannot_write_its_audit_cache_keeps_mixing() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.start_sends(1).await;
+        for server in &cluster.servers[..4] {
+            std::fs::remove_dir(server.disk.data.path().join("mixing-audit")).unwrap();
+        }
+        cluster.wait_for_deliveries(30_000).await;
+        assert!(cluster.servers.iter().all(|server| server.errors.is_empty()));
+    });
 }
 
 #[test]
@@ -136,6 +145,13 @@ async fn run_until_hop(cluster: &mut Cluster, hop_count: usize) -> Vec<usize> {
         .await;
     let output = find_batch(cluster).unwrap().output;
     output.iter().flat_map(|output| output.attesters.iter()).map(usize::from).collect()
+}
+
+/// Leaves `server` stopped.
+pub async fn damage_outputs(cluster: &mut Cluster, server: usize) {
+    cluster.crash_server(server).await;
+    let disk = &cluster.servers[server].disk;
+    list_tree(&disk.data.path().join("mixing")).into_iter().for_each(|it| disk.invert_byte(it, 0));
 }
 
 /// Leaves `server` stopped.
