@@ -91,6 +91,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [registration](decisions/registration.md) | Registration: one claim, a notice that cannot be hidden, and mail that cannot be replayed | Current, but its notice is superseded by [devices](decisions/devices.md) |
 | [devices](decisions/devices.md) | Notices that last as long as their keys | Current |
 | [revocation](decisions/revocation.md) | Revocation | Current |
+| [revocation-delegation](decisions/revocation-delegation.md) | Resuming a revocation without trusting the disk | Current |
 | [mail-proofs](decisions/mail-proofs.md) | Mail: code format, one-email proof rules and libraries | Current |
 | [proof-email-path](decisions/proof-email-path.md) | The proof email stays on the client's path | Current |
 

@@ -76,7 +76,9 @@ fn check_response(response: Response) {
             MixingResponse::Revocations(checkpoint, suffix) => {
                 _ = RevocationList::default().join_suffix(&suffix, &checkpoint.header)
             }
-            MixingResponse::Report(_) | MixingResponse::Evidence { .. } => {}
+            MixingResponse::Report(_)
+            | MixingResponse::RevocationPage(_)
+            | MixingResponse::Evidence { .. } => {}
             MixingResponse::Accepted(Acceptance { state, .. })
             | MixingResponse::Uploaded(UploadAnswer {
                 acceptance: Some(Acceptance { state, .. }),

@@ -38,7 +38,7 @@ leave 2^57 against any of 10 million addresses. So the tag has 12 bytes, an entr
 ## The price
 
 At a flat price of two requests, filling the unlisted half costs 9 core-hours, and denies revocation to those addresses for seven months. Doubling for each 512 entries makes that 290 core-hours, leaves
-8 core-seconds while the list is short, and asks 17 core-minutes at most. At first the addresses of listed domains paid the flat price, which [undid that gain](../bugs/fixed/revocation/revocation-price.md). No price that a phone can pay stops a well-funded attacker, which is why half is kept for listed addresses.
+8 core-seconds while the list is short, and asks 17 core-minutes at most. At first the addresses of listed domains paid the flat price, which [undid that gain](../bugs/open/revocation/revocation-price.md). No price that a phone can pay stops a well-funded attacker, which is why half is kept for listed addresses.
 
 ## A revoked device's cursor
 

@@ -8,7 +8,7 @@ A model that had not written the code read both, for about half an hour. It ran 
 |---|---|
 | [A device with current keys was listed as revoked, or as the owner's](../bugs/fixed/revocation/revocation-device-id.md) | Fixed |
 | [After 17 revocations, a fetch was complete and lacked requests](../bugs/fixed/revocation/revocation-history.md) | The fetch has a warning |
-| [Aliases at a listed domain filled the list at the lowest price](../bugs/fixed/revocation/revocation-price.md) | Fixed |
+| [Aliases at a listed domain filled the list at the lowest price](../bugs/open/revocation/revocation-price.md) | Fixed |
 | [A revoked device can forge a follow-up](../bugs/fixed/revocation/revocation-follow-ups.md) | Open, and documented |
 | The promise check's rule `notices` excused a missing warning if the address revoked at any later time of the run | It counts only revocations that began before the inbox was listed |
 

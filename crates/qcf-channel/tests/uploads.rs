@@ -85,7 +85,11 @@ async fn only_the_first_copy_of_a_sealed_upload_reaches_the_handler() {
 /// Every upload is held for longer than the target of the backlog, so relays would shed sends for it.
 #[tokio::test]
 async fn waiting_uploads_are_no_backlog() {
-    let terms = MixingRequest::Terms(TermsRequest { nonce: Nonce([0; 32]), revocation_start: 0 });
+    let terms = MixingRequest::Terms(TermsRequest {
+        nonce: Nonce([0; 32]),
+        revocation_start: 0,
+        max_revocation_count: u32::MAX,
+    });
     for (request, is_backlog) in
         [(Request::Mixing(Box::new(terms)), true), (create_upload(None), false)]
     {

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
     CryptoError, Digest,
     hash::{derive_key, hash_labeled},
-    ibe::{Ephemeral, G1Bytes},
+    ibe::{Ephemeral, G1Bytes, PreparedKey},
 };
 use rand::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -116,6 +116,14 @@ impl ReplyCapability {
             request_expiry_s,
             mailbox: None,
         }
+    }
+
+    /// Returns whether the request was encrypted to the identity of `key`.
+    pub fn is_opened_by(&self, key: &PreparedKey) -> bool {
+        let point = G1Bytes(self.request_point);
+        let has_secret =
+            |secret: &[u8; 32]| Self::from_fields(&point, 0, secret).secret == self.secret;
+        key.decapsulate(&point, |secret| has_secret(&secret).then_some(())).is_some()
     }
 
     /// `mailbox` is the [`Plaintext::get_reply_mailbox`] of the request.

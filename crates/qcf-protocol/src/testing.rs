@@ -136,8 +136,11 @@ impl TestNetwork {
     }
 
     pub fn extract_key(&self, period: u32, address: &Address) -> IdentityKey {
-        let point =
-            hash_identity(&self.network.encode_identity(period, address)) * self.master_secret;
+        self.extract_identity_key(&self.network.encode_identity(period, address))
+    }
+
+    pub fn extract_identity_key(&self, identity: &[u8]) -> IdentityKey {
+        let point = hash_identity(identity) * self.master_secret;
         IdentityKey::from_bytes(&point.to_compressed()).expect("the master secret is not zero")
     }
 

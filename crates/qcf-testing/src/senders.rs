@@ -53,7 +53,14 @@ impl Cluster {
         let (nonce, replica) = (Nonce(self.rng.random()), self.choose_serving_replica());
         let terms = self
             .run_request(async {
-                replica?.get_send_terms(TermsRequest { nonce, revocation_start: 0 }).await.ok()
+                replica?
+                    .get_send_terms(TermsRequest {
+                        nonce,
+                        revocation_start: 0,
+                        max_revocation_count: u32::MAX,
+                    })
+                    .await
+                    .ok()
             })
             .await??;
         let terms = terms.verify(&self.network, &nonce).unwrap();

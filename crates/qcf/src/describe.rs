@@ -16,6 +16,8 @@ const SHORT_ID_LENGTH: usize = 8;
 const DEVICE_ID_LENGTH: usize = 32;
 const REVOKED_DEVICE_TEXT: &str = "The keys of this registration are revoked, and open no request that \
     was sent after the revocation. They can still read and answer the earlier ones.";
+pub const REVOCATION_RESULT_TEXT: &str =
+    "Every other device is revoked, and can read no request that is sent from now on.";
 const POSSIBLE_REVOKER_TEXT: &str = "This registration is revoked, but whoever made it may have \
     registered again to revoke your devices, and then reads every request to this address.";
 pub const UNKNOWN_DEVICE_ADVICE: &str = "If it is yours or a colleague's, its own list of devices \
@@ -180,7 +182,7 @@ pub fn describe_notice(message: &Message) -> Option<String> {
 /// Returns `None` unless `message` is a named request or a follow-up that a revoked device may have sent.
 pub fn describe_revoked_sender(message: &Message) -> Option<String> {
     if message.is_unverified_follow_up {
-        let text = "It claims to continue this thread, but a revoked device knows the thread. Whoever \
+        let text = "It claims to continue this thread, but a revoked device may know the thread. Whoever \
             holds that device may have written it, and would read your reply.";
         return Some(text.to_owned());
     }

@@ -123,9 +123,23 @@ impl Transaction<'_> {
                 secret_thread_ids.insert(request.message.thread_id);
             }
         }
-        let seized_requests = requests.iter().filter(|it| it.message.revoked_sender.is_some());
-        let seized_thread_ids =
-            HashSet::<_>::from_iter(seized_requests.map(|it| it.message.thread_id));
+        let (mut seized_thread_ids, revocation_count) =
+            (HashSet::new(), self.get_revocation_count()?);
+        let last_unchecked_period = self.get_last_unchecked_period()?;
+        for InboxEntry { message, .. } in requests {
+            let origin = self.get_thread_origin(
+                message.thread_id.as_ref().map(get_thread_tag).unwrap_or_default(),
+            )?;
+            if message.revoked_sender.is_some()
+                || Some(message.log.period) <= last_unchecked_period
+                || origin.verified_revocation_count.is_some_and(|it| it < revocation_count)
+            {
+                seized_thread_ids.insert(message.thread_id);
+            }
+            if generation.is_some() && origin.generation == generation {
+                secret_thread_ids.insert(message.thread_id);
+            }
+        }
         let mut start_positions = HashMap::new();
         for InboxEntry { message, .. } in requests {
             let position = message.get_log_position();
@@ -157,10 +171,6 @@ impl Transaction<'_> {
 
 /// Returns whether a device that `current` has revoked can open `request`.
 fn is_exposed(request: &InboxEntry, current: Generation, schedule: Option<&Schedule>) -> bool {
-    // Format version 5 did not store the generation. No earlier key is tried on a later record.
-    let is_late =
-        request.message.time_ms > Some(u64::from(current.get_last_earlier_expiry_s()) * 1000);
     request.generations.recipient != Some(current)
-        && !is_late
         && schedule.is_none_or(|it| current.applies_to(it, request.message.log.period))
 }

@@ -224,6 +224,7 @@ impl Transaction<'_> {
         let ids = HashSet::<_>::from_iter(ids);
         let (deleted, kept): (Vec<MessageSummary>, _) =
             self.get_summaries()?.iter().partition(|summary| ids.contains(&summary.id));
+        self.update_thread_origins(&deleted, &kept)?;
         for MessageSummary { id, .. } in &deleted {
             self.delete::<ArrivalOrder>(id)?;
             self.delete::<AnsweredReplyRow>(id)?;

@@ -26,6 +26,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod thread_origin;
 mod triage;
 mod warning;
 

@@ -14,6 +14,10 @@ use crate::Core;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct StoredRevocations(RevocationList);
 
+/// The unverified pages of an interrupted download of the list.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PartialRevocations(RevocationList);
+
 /// What most transactions need of [`StoredRevocations`], which can have 160 kB.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct RevocationSummary {
@@ -39,6 +43,13 @@ pub(super) struct DeviceGeneration {
 
 impl Entry for StoredRevocations {
     const TABLE: &'static str = "revocations";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for PartialRevocations {
+    const TABLE: &'static str = "partial_revocations";
     type Key = ();
 
     fn get_key(&self) {}
@@ -85,6 +96,12 @@ impl Transaction<'_> {
 
     /// Gives the later of the two lists to both the profile and `core`.
     pub(crate) fn merge_revocations(&self, core: &Core) -> StorageResult<()> {
+        let stored_pages = self.get::<PartialRevocations>(&())?.map(|it| it.0);
+        match core.exchange_partial_revocations(stored_pages.clone()) {
+            pages if pages == stored_pages => {}
+            Some(pages) => self.put(&PartialRevocations(pages))?,
+            None => _ = self.delete::<PartialRevocations>(&())?,
+        }
         let (list, summary) =
             (core.get_revocations(), self.get::<RevocationSummary>(&())?.unwrap_or_default());
         if list.get_count() < summary.count {
@@ -92,6 +109,9 @@ impl Transaction<'_> {
         } else if list.get_count() > summary.count {
             let network = core.get_network();
             self.apply_new_revocations(&network, &self.get_revocations()?, &list)?;
+            if (list.get_count() - summary.count) as usize > list.get_entries().len() {
+                self.record_missed_revocations()?;
+            }
             self.put(&StoredRevocations(list.clone()))?;
             self.summarize_revocations(&network, &list)?;
         }
@@ -162,6 +182,10 @@ impl Transaction<'_> {
     /// Returns the latest generation that the profile has known its address to have.
     pub(super) fn get_last_generation(&self) -> StorageResult<Option<Generation>> {
         Ok(self.get_address_generation()?.or(self.get::<LastGeneration>(&())?.map(|it| it.0)))
+    }
+
+    pub(super) fn get_revocation_count(&self) -> StorageResult<u32> {
+        Ok(self.get::<RevocationSummary>(&())?.map_or(0, |summary| summary.count))
     }
 
     /// Returns whether any address of the network has revoked a device.

@@ -16,7 +16,7 @@ impl Message {
         self.is_follow_up || self.get_sender().is_some()
     }
 
-    fn get_sender(&self) -> Option<&Address> {
+    pub(super) fn get_sender(&self) -> Option<&Address> {
         match &self.kind {
             MessageKind::Request { sender } => sender.as_ref(),
             _ => None,

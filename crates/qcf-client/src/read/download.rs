@@ -102,6 +102,7 @@ pub(super) async fn download_mailbox(
     // The receiver is dropped only with the fetch.
     let queue_update = |update| drop(gate.send(GateInput::Update(update)));
     let on_event = |event| match event {
+        FetchEvent::Revocations(checkpoint) => drop(gate.send(GateInput::Checkpoint(checkpoint))),
         FetchEvent::Total(count) => {
             on_step(DownloadStep::Announced(
                 count.saturating_sub(announced_count.max(total_count)),

@@ -75,7 +75,8 @@ impl FetchOptions {
 
     /// Calls `on_messages` with each message of the report as soon as it is decrypted, on a thread
     /// where it may block. A message reaches the inbox up to a second later, so one that a cancelled
-    /// or concurrent fetch has shown can be shown again.
+    /// or concurrent fetch has shown can be shown again. One that a revocation could change, such as a
+    /// named request or a follow-up, comes at the end of the call.
     pub fn with_message_listener(
         self,
         on_messages: impl Fn(Vec<Message>) + Send + Sync + 'static,

@@ -89,8 +89,11 @@ impl Session<'_> {
         let request = RegistrationRequest {
             epoch: self.network.get_config().epoch,
             claim: self.claim.clone(),
+            delegation: match step {
+                Step::CollectShares(_) => None,
+                _ => self.state.borrow().delegation.clone(),
+            },
             step,
-            delegation: self.state.borrow().delegation.clone(),
         };
         let request = Request::Registration(Box::new(request));
         let operation = self.operation;

@@ -35,7 +35,7 @@ pub use qcf_protocol::registration::{DeviceName, DeviceNameError};
 use qcf_protocol::{Address, Network, ReceiptProof, ServerIndex};
 use tokio::time::sleep;
 
-use self::attempt::Attempt;
+use self::{attempt::Attempt, revocation::merge_revocations};
 pub use self::{
     attempt::UnfinishedRegistration,
     error::RegisterError,
@@ -51,8 +51,10 @@ use crate::{
 pub const REVOCATION_WARNING: &str = "First secure your email account: change its password, end its other \
     sessions, and check its forwarding rules. Whoever can read your mail can register again. Revoking cuts \
     off every other device, also your own and your colleagues', until it registers again. For about seven \
-    months, anyone who guesses this address can then see that it is registered, and when it revoked. A \
-    revoked device keeps what it has, and can still read and answer the requests that were sent before.";
+    months, anyone who guesses this address can then see that it is registered, and when it revoked. Your \
+    relay, or whoever watches your connection, can then tie that connection to the address, so use Tor or \
+    one that nobody ties to you. A revoked device keeps what it has, and can still read and answer the \
+    requests that were sent before.";
 
 const PROXY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -175,7 +177,7 @@ impl Client {
         self.check_proxy().await?;
         let profile = self.get_profile();
         let registered_address = profile.run_blocking(|profile| profile.get_address()).await?;
-        self.merge_revocations().await?;
+        merge_revocations(profile, self.get_core()).await?;
         if registered_address.is_some_and(|registered| registered != *address) {
             return Err(InputError::OtherAddress.into());
         }
@@ -190,7 +192,7 @@ impl Client {
         let (registered, claim) = self.store_transitions_during(register).await?;
         let (network, credential) = (self.get_core().get_network(), registered.credential.clone());
         let name = registered.device_name.clone();
-        self.merge_revocations().await?;
+        merge_revocations(profile, self.get_core()).await?;
         profile
             .run_blocking(move |profile| {
                 profile.store_registration(&network, &credential, Some(name.as_str()))
@@ -198,12 +200,6 @@ impl Client {
             .await?;
         Attempt::delete_finished(profile, claim).await?;
         Ok(registered)
-    }
-
-    async fn merge_revocations(&self) -> Result<(), ProfileError> {
-        let core = self.get_core().clone();
-        let merge = move |profile: &crate::Profile| profile.write(|it| it.merge_revocations(&core));
-        self.get_profile().run_blocking(merge).await
     }
 
     /// Returns once the profile has got a proxy that this client lacks.

@@ -1,15 +1,61 @@
 //! The generation of a registration's address, and the block that replaces it for a revoking claim.
 
+use std::time::Duration;
+
 use qcf_protocol::{
-    Network,
+    Header, Network,
     registration::{
         AddressDigests, Claim, ClaimScope, Generation, OwnershipCertificate, Revocation,
         RevocationError, RevocationList,
     },
 };
+use tokio::time::sleep;
 
-use super::{RegisterError, session::Session};
-use crate::core::{FreshCheckpoint, solve_work};
+use super::{Attempt, RegisterError, session::Session};
+use crate::{
+    Core, Profile, ProfileError,
+    core::{FreshCheckpoint, Operation, solve_work},
+};
+
+const PAGE_STORE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A new registration downloads the whole list, or its size would show a renewal. The profile gets the
+/// pages as they arrive, so that a call on a slow link continues where the last one was killed.
+pub(super) async fn obtain_revocations(
+    operation: &Operation,
+    profile: Option<&Profile>,
+    header: &Header,
+) -> Result<RevocationList, RegisterError> {
+    let Some(profile) = profile.filter(|_| header.get_revocation_count() > 0) else {
+        return Ok(operation.get_whole_revocations(header).await?);
+    };
+    let download = async {
+        Ok::<_, RegisterError>(match Attempt::load(profile).await? {
+            Some(_) => operation.get_exact_revocations(header).await?,
+            None => operation.get_whole_revocations(header).await?,
+        })
+    };
+    let store_pages = async {
+        loop {
+            sleep(PAGE_STORE_INTERVAL).await;
+            if let Err(error) = merge_revocations(profile, operation.get_core()).await {
+                return error;
+            }
+        }
+    };
+    let list = tokio::select! {
+        biased;
+        list = download => list?,
+        error = store_pages => return Err(error.into()),
+    };
+    merge_revocations(profile, operation.get_core()).await?;
+    Ok(list)
+}
+
+pub(super) async fn merge_revocations(profile: &Profile, core: &Core) -> Result<(), ProfileError> {
+    let core = core.clone();
+    profile.run_blocking(move |it| it.write(|it| it.merge_revocations(&core))).await
+}
 
 /// Makes `claim` one for the current generation of its address.
 pub(super) fn set_scope(

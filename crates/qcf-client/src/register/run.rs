@@ -24,7 +24,7 @@ use super::{
     attempt::round_claim_time,
     is_email_proof_available,
     notice::get_notice_terms,
-    revocation::{compute_price, is_pending, set_scope},
+    revocation::{compute_price, is_pending, obtain_revocations, set_scope},
     session::{Challenges, HEDGE_WIDTH, Session},
     state::State,
     storage::{synchronize_attempt, wait_until_discarded},
@@ -103,7 +103,7 @@ async fn run_attempt(
     }
     let header = fresh.get_mailbox_heads().checkpoint.get_header();
     let (network, revocations) =
-        (fresh.get_network(), operation.get_exact_revocations(header).await?);
+        (fresh.get_network(), obtain_revocations(operation, profile, header).await?);
     set_scope(&mut attempt.claim, network, &revocations, options.revoke_others);
     attempt.claim.scope.extended_period = header.get_extended_tables().first().copied();
     let mut attempt = prepare_attempt(profile, attempt, (&fresh, &revocations), options).await?;

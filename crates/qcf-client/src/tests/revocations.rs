@@ -1,18 +1,25 @@
 //! Revocations and own devices in a profile of format version 5, and registrations that end late.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
-    Address,
+    Address, Plaintext, Record, RecordKind,
     registration::{AddressDigests, Generation, RevocationEntry, RevocationList, to_seconds},
+    reply::ReplyCapability,
 };
 
 use super::{
     devices::post_notices,
     pair::Pair,
     simulation::Simulation,
+    threads::exchange_note,
     user::{DAY_MS, User, create_note, get_ada, get_bob},
 };
-use crate::{Client, Error, FetchOptions, KeyStatus, profile::Entry, register::RegisterError};
+use crate::{
+    Client, Content, Error, FetchOptions, KeyStatus,
+    profile::{Entry, Transaction},
+    register::RegisterError,
+};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ListVersion5(RevocationList);
@@ -36,7 +43,7 @@ impl Entry for SummaryVersion5 {
 }
 
 /// Stores a list in which `address` has just revoked its devices.
-fn store_revocation(simulation: &Simulation, user: &User, address: &Address) {
+fn store_revocation(simulation: &Simulation, user: &User, address: &Address) -> Generation {
     let ledger = &simulation.lock().ledger;
     let generation = Generation { time_s: to_seconds(ledger.time_ms), nonce: 1 };
     let mut list = RevocationList::default();
@@ -49,6 +56,7 @@ fn store_revocation(simulation: &Simulation, user: &User, address: &Address) {
     user.get_profile()
         .write(|it| it.put(&ListVersion5(list)).and(it.put(&SummaryVersion5(1, own_generation))))
         .unwrap();
+    generation
 }
 
 fn upgrade_from_version_5(user: &User) -> Client {
@@ -107,4 +115,85 @@ async fn registration_that_is_revoked_before_its_last_commit_replaces_no_other()
     let result = profile.store_registration(&ada.get_core().get_network(), &credential, Some(""));
     assert!(matches!(result, Err(Error::Register(RegisterError::Superseded))));
     assert_eq!(profile.list_devices().unwrap(), devices);
+}
+
+/// journal/bugs/fixed/revocation/operator-201.md
+#[tokio::test(start_paused = true)]
+async fn upgrade_verifies_only_the_threads_that_began_under_the_latest_generation() {
+    let Pair { simulation, ada, .. } = Pair::new();
+    ada.fetch_fresh().await;
+    let (generation, log) =
+        (store_revocation(&simulation, &ada, &get_ada()), simulation.get_log(&get_ada()));
+    let (network, mut credential) =
+        (ada.get_core().get_network(), simulation.issue_credential(&get_ada()));
+    let identity = network.encode_generation_identity(log.period, &get_ada(), Some(generation));
+    credential.generation_keys =
+        vec![(log.period, generation, simulation.lock().ledger.extract_identity_key(&identity))];
+    ada.store_credential(&credential);
+    let mut position = 0;
+    let mut add_record = |generation, create_content: &dyn Fn(ReplyCapability) -> Content| {
+        position += 1;
+        let (record, secret) = Record::encrypt_for_generation(
+            &network,
+            (&get_ada(), generation),
+            log,
+            generation.map_or(0, |it: Generation| it.time_s),
+            &Ephemeral::from_seed(&[position as u8; 32]),
+            &Plaintext::new(RecordKind::Request, b"").unwrap(),
+        );
+        let add_message = |transaction: &Transaction| {
+            let content = create_content(ReplyCapability::new(&record, &secret));
+            let entry =
+                transaction.create_inbox_entry(log, position, &record, content, &network)?.unwrap();
+            transaction.add_message(&entry).map(|()| entry.message.thread_id.unwrap())
+        };
+        ada.get_profile().write(add_message).unwrap()
+    };
+    for (note, generation) in [("exposed", None), ("secret", Some(generation))] {
+        let thread_id = add_record(generation, &|capability| Content::Request {
+            note: String::new(),
+            part: None,
+            sender: None,
+            revoked_sender: None,
+            generations: Default::default(),
+            capability,
+        });
+        add_record(generation, &|capability| Content::FollowUp {
+            note: note.into(),
+            part: None,
+            thread_id,
+            reply_tag: None,
+            capability,
+        });
+    }
+    let messages = upgrade_from_version_5(&ada).get_profile().list_messages().unwrap();
+    let verified = messages.iter().filter(|it| it.is_follow_up).map(|it| it.note.as_str());
+    assert_eq!(Vec::from_iter(verified), ["secret"]);
+}
+
+/// journal/bugs/fixed/revocation/clients-207.md
+#[tokio::test(start_paused = true)]
+async fn entry_that_ended_unseen_leaves_no_earlier_thread_verified() {
+    let Pair { simulation, ada, bob } = Pair::new();
+    let start_thread = async |note| {
+        let id = ada.send_saved(&get_bob(), "tip").await.id.unwrap();
+        bob.fetch_fresh().await;
+        let reply = exchange_note(&bob, &id, "who?", &ada).await;
+        exchange_note(&ada, &reply.id, note, &bob).await
+    };
+    assert!(start_thread("earlier").await.is_follow_up);
+    let (mut list, network) = (RevocationList::default(), bob.get_core().get_network());
+    let generation = Generation { time_s: to_seconds(simulation.lock().ledger.time_ms), nonce: 1 };
+    list.push_entry(RevocationEntry::new(
+        &AddressDigests::new(&network, &get_bob()).address,
+        generation,
+    ));
+    list.remove_expired(network.get_schedule(), 10);
+    bob.get_core().adopt_revocations(list);
+    simulation.advance_time(31 * DAY_MS);
+    start_thread("later").await;
+    let messages = bob.get_profile().list_messages().unwrap();
+    let unverified =
+        messages.iter().filter(|it| it.is_unverified_follow_up).map(|it| it.note.as_str());
+    assert_eq!(Vec::from_iter(unverified), ["earlier"]);
 }

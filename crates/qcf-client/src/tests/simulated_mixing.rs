@@ -156,6 +156,7 @@ impl State {
             MixingRequest::Report(_)
             | MixingRequest::Evidence { .. }
             | MixingRequest::ListRevocations(_)
+            | MixingRequest::RevocationPage(_)
             | MixingRequest::Revoke { .. } => Err(Rejection::Unavailable),
             MixingRequest::FindManifests { first, last } => {
                 let slot = self.get_slot(first.slot);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qcf_protocol::{
-    Nonce, Request, Response, ServerIndex,
+    Header, Nonce, Request, Response, ServerIndex,
     mixing::{
         MixingRequest, MixingResponse, SentSubmission, SlotKey, TermsRequest, UploadOffer,
         VerifiedSendTerms, WorkBeacon,
@@ -15,7 +15,11 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
     Fault, FreshCheckpoint, Operation, RoundTrips, SendFailure, TimeoutError, UploadError,
-    device_sleep::SleepMeter, hedge::COMMIT_DELAY, picker::create_retry_backoff, submit::Attempts,
+    device_sleep::SleepMeter,
+    hedge::COMMIT_DELAY,
+    picker::create_retry_backoff,
+    revocation_pages::{MAX_UNPAGED_COUNT, needs_pages},
+    submit::Attempts,
 };
 
 /// Covers the age of a checkpoint at its arrival, and an upload's way to a server.
@@ -37,6 +41,12 @@ pub struct FreshTerms {
     /// The server that has given them, and its offer.
     pub(super) server: ServerIndex,
     pub(super) offer: UploadOffer,
+}
+
+enum TermsAnswer {
+    Terms(Box<FreshTerms>),
+    /// The terms have omitted the revocations up to this header, which are too many.
+    ListNeeded(Box<Header>),
 }
 
 impl FreshTerms {
@@ -102,23 +112,27 @@ impl FreshTerms {
 impl Operation {
     /// The request is the same for every sender and recipient.
     pub async fn get_send_terms(&self) -> Result<FreshTerms, TimeoutError> {
-        self.get_terms_beyond(&RevocationList::default()).await
+        self.get_terms(false).await
     }
 
     /// Like [`Self::get_send_terms`], without the revocations that the client's reads have brought. It is
     /// for a call that also reads, and so shows how many those are already.
     pub async fn get_sync_terms(&self) -> Result<FreshTerms, TimeoutError> {
-        self.get_terms_beyond(&self.core.get_revocations()).await
+        self.get_terms(true).await
     }
 
-    async fn get_terms_beyond(&self, known: &RevocationList) -> Result<FreshTerms, TimeoutError> {
+    async fn get_terms(&self, is_sync: bool) -> Result<FreshTerms, TimeoutError> {
         loop {
+            let known = is_sync.then(|| self.core.get_revocations());
             let watch = self.state.suspension.start_watch();
-            let attempt = |server| self.request_terms(server, known);
+            let attempt = |server| self.request_terms(server, known.as_ref());
             let (_, terms) = self.run_hedged("a fresh checkpoint", COMMIT_DELAY, attempt).await?;
-            // A response that waited through a suspension would make agreed time lag by as much.
-            if !watch.was_suspended() {
-                return Ok(terms);
+            match terms {
+                // The sync's read needs the same pages, and they are downloaded once.
+                TermsAnswer::ListNeeded(header) => drop(self.update_revocations(&header).await?),
+                // A response that waited through a suspension would make agreed time lag by as much.
+                TermsAnswer::Terms(_) if watch.was_suspended() => {}
+                TermsAnswer::Terms(terms) => return Ok(*terms),
             }
         }
     }
@@ -180,30 +194,45 @@ impl Operation {
         result?.1.ok_or(SendFailure::SlotClosed)
     }
 
+    /// Without `known`, the terms bring the whole list of revocations.
     async fn request_terms(
         &self,
         server: ServerIndex,
-        known: &RevocationList,
-    ) -> Result<FreshTerms, Fault> {
+        known: Option<&RevocationList>,
+    ) -> Result<TermsAnswer, Fault> {
         // Each call has its own nonce, so that servers cannot match the calls of one client by it.
         let (nonce, start) = (Nonce(rand::rng().random()), Instant::now());
         let sleep_meter = SleepMeter::start();
-        let request = TermsRequest { nonce, revocation_start: known.get_suffix_start() };
+        let request = TermsRequest {
+            nonce,
+            revocation_start: known.map_or(0, RevocationList::get_suffix_start),
+            max_revocation_count: known.map_or(u32::MAX, |_| MAX_UNPAGED_COUNT),
+        };
         let response =
             self.call(server, &Request::Mixing(Box::new(MixingRequest::Terms(request)))).await?;
         let MixingResponse::Terms(terms) = to_mixing_response(response)? else {
             return Err(Fault::UNEXPECTED_RESPONSE);
         };
         let checkpoint = self.verify_checkpoint(server, &terms.checkpoint).await?;
+        if known.is_some_and(|known| needs_pages(known, checkpoint.get_header())) {
+            return Ok(TermsAnswer::ListNeeded(Box::new(checkpoint.get_header().clone())));
+        }
         let (nonce_proof, offer) = (terms.nonce_proof.clone(), terms.offer.clone());
-        let terms = terms.verify_under(checkpoint, &nonce, known)?;
+        let terms =
+            terms.verify_under(checkpoint, &nonce, known.unwrap_or(&RevocationList::default()))?;
         let checkpoint = FreshCheckpoint::from_view(
             self.get_network(),
             terms.get_view(),
             (nonce, nonce_proof),
             sleep_meter,
         )?;
-        Ok(FreshTerms { checkpoint, terms, call_duration: start.elapsed(), server, offer })
+        Ok(TermsAnswer::Terms(Box::new(FreshTerms {
+            checkpoint,
+            terms,
+            call_duration: start.elapsed(),
+            server,
+            offer,
+        })))
     }
 }
 

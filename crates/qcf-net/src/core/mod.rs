@@ -25,6 +25,7 @@ mod outcome;
 mod padded_upload;
 mod picker;
 mod read;
+mod revocation_pages;
 mod revocations;
 mod submit;
 mod suspension;

@@ -155,6 +155,10 @@ impl Operation {
         Self { core: self.core.clone(), timing, state: self.state.clone() }
     }
 
+    pub fn get_core(&self) -> &Core {
+        &self.core
+    }
+
     /// Returns the network with every configuration that has been verified so far.
     pub fn get_network(&self) -> Arc<Network> {
         self.core.get_network()

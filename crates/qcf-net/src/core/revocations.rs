@@ -1,5 +1,7 @@
 //! The client's copy of the list of revocations, and the call that adds one.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use parking_lot::Mutex;
 use qcf_protocol::{
     Header, Rejection, Request, ServerIndex, VerifiedCheckpoint,
@@ -11,6 +13,7 @@ use super::{
     Core, Fault, Operation, TimeoutError,
     envelope_upload::to_mixing_response,
     hedge::{COMMIT_DELAY, READ_DELAY},
+    revocation_pages::PartialRevocations,
 };
 
 /// The latest list that a read or a registration has verified. A send adds nothing to it, or the next read
@@ -18,6 +21,7 @@ use super::{
 #[derive(Default)]
 pub(super) struct RevocationCache {
     list: Mutex<RevocationList>,
+    pub partial: Mutex<PartialRevocations>,
     /// Concurrent operations download one list.
     download: tokio::sync::Mutex<()>,
 }
@@ -60,6 +64,17 @@ impl Operation {
         self.download_revocations(header, is_current).await
     }
 
+    /// Like [`Self::get_exact_revocations`], with the calls of a client that has no list.
+    pub async fn get_whole_revocations(
+        &self,
+        header: &Header,
+    ) -> Result<RevocationList, TimeoutError> {
+        if header.get_revocation_count() > 0 {
+            self.extend_revocations(RevocationList::default(), header).await?;
+        }
+        self.get_exact_revocations(header).await
+    }
+
     /// Returns the list of a checkpoint from `header` on that no longer takes `revocation`, with the
     /// reason. If it holds the revocation, that is [`RevocationError::OtherGeneration`].
     pub async fn submit_revocation(
@@ -70,8 +85,9 @@ impl Operation {
         let attempt = |server| async move {
             let create_request =
                 |start| MixingRequest::Revoke { revocation: Box::new(revocation.clone()), start };
-            let (list, checkpoint) =
-                self.request_revocations(server, header, create_request).await?;
+            let (list, checkpoint) = self
+                .request_revocations(server, &self.core.get_revocations(), header, create_request)
+                .await?;
             let time_ms = checkpoint.get_header().time_ms;
             let error = list.check_revocation(&self.get_network(), time_ms, revocation).err();
             Ok((list, error.ok_or(Fault::UNEXPECTED_RESPONSE)?))
@@ -89,21 +105,53 @@ impl Operation {
         }
         let _turn = self.core.0.revocations.download.lock().await;
         if !is_current(&self.core.get_revocations()) {
-            let attempt =
-                |server| self.request_revocations(server, header, MixingRequest::ListRevocations);
-            self.run_hedged("the list of revocations", READ_DELAY, attempt).await?;
+            self.extend_revocations(self.core.get_revocations(), header).await?;
         }
         Ok(self.core.get_revocations())
+    }
+
+    /// Downloads what the verified list `known` lacks of `header`, and adopts the result.
+    async fn extend_revocations(
+        &self,
+        known: RevocationList,
+        header: &Header,
+    ) -> Result<(), TimeoutError> {
+        let partial =
+            self.core.get_partial_revocations().filter(|it| it.get_count() > known.get_count());
+        let paged = self.download_pages(partial.unwrap_or_else(|| known.clone()), header).await?;
+        let (known, paged, is_spoiled) = (&known, &paged, &AtomicBool::new(paged == known));
+        let attempt = |server| async move {
+            let request = |list| {
+                self.request_revocations(server, list, header, MixingRequest::ListRevocations)
+            };
+            if is_spoiled.load(Relaxed) {
+                return request(known).await;
+            }
+            match request(paged).await {
+                // This server may be honest, and a page false. The further attempts do without the pages.
+                Err(Fault::Invalid(_)) => {
+                    is_spoiled.store(true, Relaxed);
+                    self.core.set_partial_revocations(None);
+                    Err(Rejection::Unavailable.into())
+                }
+                result => result,
+            }
+        };
+        self.run_hedged("the list of revocations", READ_DELAY, attempt).await?;
+        if paged != known {
+            self.core.set_partial_revocations(None);
+        }
+        Ok(())
     }
 
     /// Adopts and returns the list of a checkpoint that is no earlier than `header`.
     async fn request_revocations(
         &self,
         server: ServerIndex,
+        known: &RevocationList,
         header: &Header,
         create_request: impl FnOnce(u32) -> MixingRequest,
     ) -> Result<(RevocationList, VerifiedCheckpoint), Fault> {
-        let known = self.core.get_revocations();
         let request = Request::Mixing(Box::new(create_request(known.get_suffix_start())));
         let MixingResponse::Revocations(checkpoint, suffix) =
             to_mixing_response(self.call(server, &request).await?)?

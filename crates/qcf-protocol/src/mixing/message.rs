@@ -13,7 +13,7 @@ use crate::{
     Checkpoint, HeadProof, Network, Nonce, NonceProof, ServerIndex, VerifiedCheckpoint,
     VerifyError,
     error::require,
-    registration::{Revocation, RevocationList, RevocationSuffix},
+    registration::{Revocation, RevocationList, RevocationPage, RevocationSuffix},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,9 @@ pub enum MixingRequest {
     /// The upload of a sync, with envelopes or as padding. Both have one size, and are answered at the
     /// time that they name with [`MixingResponse::Uploaded`].
     Upload(PaddedUpload),
+    /// Asks for a page of the revocations after this many. Answered at once with
+    /// [`MixingResponse::RevocationPage`].
+    RevocationPage(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,6 +56,7 @@ pub enum MixingResponse {
         size: u64,
     },
     Uploaded(UploadAnswer),
+    RevocationPage(RevocationPage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,6 +64,8 @@ pub struct TermsRequest {
     pub nonce: Nonce,
     /// The revocations that the terms may omit.
     pub revocation_start: u32,
+    /// If more revocations follow those, the terms have none.
+    pub max_revocation_count: u32,
 }
 
 /// What a sender needs to create an envelope. It is the same for every recipient.

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::{
-    ed25519,
+    Digest, ed25519,
     hash::{encode_labeled, hash_labeled},
 };
 
@@ -84,6 +84,11 @@ impl Generation {
         self.time_s.saturating_add(OVERLAP_S)
     }
 
+    /// Returns the IBE identity of `address` in a `period` to which this generation applies.
+    pub fn encode_identity(&self, network_id: &Digest, period: u32, address: &Address) -> Vec<u8> {
+        encode_labeled("qcf-v3-identity", &(network_id, period, address, self))
+    }
+
     /// Returns whether the identity of the period or archive `table` includes this generation.
     pub fn applies_to(&self, schedule: &Schedule, table: u32) -> bool {
         !is_archive(table) && table <= self.get_last_period(schedule)
@@ -148,9 +153,7 @@ impl Network {
         generation: Option<Generation>,
     ) -> Vec<u8> {
         match generation.filter(|it| it.applies_to(self.get_schedule(), table)) {
-            Some(generation) => {
-                encode_labeled("qcf-v3-identity", &(self.get_id(), table, address, generation))
-            }
+            Some(generation) => generation.encode_identity(self.get_id(), table, address),
             None => self.encode_identity(table, address),
         }
     }

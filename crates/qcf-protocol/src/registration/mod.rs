@@ -29,7 +29,9 @@ pub use proof_error::ProofError;
 pub use revocation::{
     AddressDigests, MAX_BLOCK_REVOCATION_COUNT, MAX_REVOCATION_COUNT, Revocation, RevocationError,
 };
-pub use revocation_list::{RevocationEntry, RevocationHead, RevocationList, RevocationSuffix};
+pub use revocation_list::{
+    RevocationEntry, RevocationHead, RevocationList, RevocationPage, RevocationSuffix,
+};
 
 /// A registration yields the keys of this many periods after the current one.
 pub const FUTURE_PERIOD_COUNT: u32 = 5;

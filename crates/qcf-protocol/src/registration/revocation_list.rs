@@ -21,6 +21,9 @@ use crate::{
 /// its last read. Twice as many fit the smallest response.
 const SUFFIX_ALIGNMENT: u32 = 32;
 
+/// A page has 15 kB, which a link of 32 kbit/s carries in 4 s.
+const PAGE_ENTRY_COUNT: usize = 768;
+
 /// Whoever finds an address with the tag of another can revoke that one's devices. With 96 bits, that
 /// takes 2^73 hashes for any one of 10 million addresses.
 type AddressTag = [u8; 12];
@@ -57,6 +60,15 @@ pub struct RevocationSuffix {
     /// The entries of the whole list.
     pub list_length: u32,
     #[borsh(deserialize_with = "read_list::<_, _, MAX_REVOCATION_COUNT>")]
+    pub entries: Vec<RevocationEntry>,
+}
+
+/// Consecutive entries of a list. Only the whole list can be verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RevocationPage {
+    /// The revocations before its first entry.
+    pub start: u32,
+    #[borsh(deserialize_with = "read_list::<_, _, PAGE_ENTRY_COUNT>")]
     pub entries: Vec<RevocationEntry>,
 }
 
@@ -151,6 +163,43 @@ impl RevocationList {
         let (length, new_count) = (self.entries.len(), self.get_count().saturating_sub(start));
         let entries = self.entries[length.saturating_sub(new_count as usize)..].to_vec();
         RevocationSuffix { list_length: length as u32, entries }
+    }
+
+    /// Returns the first unexpired entries after the first `start` revocations.
+    pub fn create_page(&self, start: u32) -> RevocationPage {
+        let mut entries = self.create_suffix(start).entries;
+        let start = self.get_count() - entries.len() as u32;
+        entries.truncate(PAGE_ENTRY_COUNT);
+        RevocationPage { start, entries }
+    }
+
+    /// Returns what a reader with this list passes to [`Self::create_page`], on its way to that of `header`.
+    pub fn get_page_start(&self, header: &Header) -> u32 {
+        let first_number =
+            header.get_revocation_count().saturating_sub(MAX_REVOCATION_COUNT as u32);
+        self.get_suffix_start().max(first_number - first_number % SUFFIX_ALIGNMENT)
+    }
+
+    /// Returns this list with `page` at its end, unverified. Returns `None` unless a server that has the
+    /// block of `header` can answer [`Self::get_page_start`] with `page`.
+    pub fn append_page(&self, page: &RevocationPage, header: &Header) -> Option<Self> {
+        let count = page.start.checked_add(page.entries.len() as u32)?;
+        let is_whole =
+            page.entries.len() == PAGE_ENTRY_COUNT || count >= header.get_revocation_count();
+        if !(self.get_page_start(header)..=header.get_revocation_count()).contains(&page.start)
+            || !is_whole
+        {
+            return None;
+        }
+        // The entries before a gap have expired.
+        let repeated_count = self.get_count().checked_sub(page.start);
+        let kept_count =
+            repeated_count.map_or(0, |it| self.entries.len().saturating_sub(it as usize));
+        let entries = [&self.entries[..kept_count], &page.entries].concat();
+        Some(Self::new(
+            count,
+            entries[entries.len().saturating_sub(MAX_REVOCATION_COUNT)..].to_vec(),
+        ))
     }
 
     /// Returns the list after the block of `header`, which ends with `suffix`.

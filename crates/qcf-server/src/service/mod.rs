@@ -131,6 +131,10 @@ impl Service {
             MixingRequest::ListRevocations(start) => {
                 self.replica.get_serving_tip()?.prove_revocations(start)
             }
+            MixingRequest::RevocationPage(start) => {
+                let list = self.replica.get_serving_tip()?.get_revocations();
+                MixingResponse::RevocationPage(list.create_page(start))
+            }
             MixingRequest::Revoke { revocation, start } => {
                 let commit = self.replica.submit_revocation(revocation);
                 self.wait_for_commit(commit).await?.prove_revocations(start)

@@ -16,6 +16,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
+from pathlib import Path
 from socketserver import ThreadingTCPServer
 from typing import Any
 from urllib.parse import urlsplit
@@ -134,6 +135,35 @@ def check_revoking_intruder_is_not_called_cut_off(browser: Browser) -> None:
             expect(alerts.last).to_contain_text("That device reads every request")
         notice = page.locator(".list li").filter(has_text="Another device")
         expect(notice).to_contain_text("may have registered again")
+
+
+def check_warning_leads_to_an_announced_revocation(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_tab(browser, url + "register")
+        click(page, "Renew the keys")
+        page.get_by_role("link", name="revoke them").first.click()
+        expect(page.locator("#revoke")).to_be_visible()
+        click(page, "Cancel")
+        page.get_by_role("link", name="revoke them").first.click()
+        click(page, "Revoke all other devices")
+        mails = Path(os.environ["QCF_NETWORK"]).with_name("mail") / ADDRESS / "new"
+        earlier_mails = set(mails.iterdir())
+        click(page, "My mail is secure: revoke them")
+        deadline, texts = time.monotonic() + TIMEOUT_S, list[str]()
+        while len(texts) < 4:
+            assert time.monotonic() < deadline, "a server has mailed no code"
+            time.sleep(0.1)
+            new_texts = (it.read_text() for it in set(mails.iterdir()) - earlier_mails)
+            texts = [text for text in new_texts if "REVOKE" in text]
+        page.reload()
+        page.locator("#text").fill("".join(texts))
+        click(page, "Add codes")
+        while not page.get_by_text("Every other device is revoked").count():
+            assert time.monotonic() < deadline, page.locator("main").inner_text()
+            time.sleep(0.1)
+            page.goto(url + "register")
+        expect(page.locator("main")).to_contain_text("This device's earlier")
+        expect(page.locator(".banner.danger:visible")).to_have_count(0)
 
 
 def check_select_all_covers_what_was_listed(browser: Browser) -> None:

@@ -136,7 +136,7 @@ fn follow_up_that_a_revoked_device_can_forge_is_never_shown_as_from_the_same_sou
         let has_warning = text.contains("NOT verified") || text.contains("Unverified follow-up");
         assert!(has_warning && !text.contains("from the same source"), "{text}");
     }
-    ui.get(&format!("message?id={id}")).expect(200, "a revoked device knows the thread");
+    ui.get(&format!("message?id={id}")).expect(200, "a revoked device may know the thread");
     drop(ui);
     assert_eq!(continue_thread()["is_follow_up"], true);
 }
@@ -155,4 +155,6 @@ fn owner_whom_an_intruder_has_revoked_is_warned_of_him_in_chromium() {
     crate::ui::run_tab_checks(&reporter, &["revoking_intruder_is_not_called_cut_off"]);
     let text = reporter.build_command(&["devices"]).run_text().stdout;
     assert_eq!(text.matches("UNKNOWN").count(), 2, "{text}");
+    // journal/bugs/fixed/revocation/page-109.md
+    crate::ui::run_tab_checks(&reporter, &["warning_leads_to_an_announced_revocation"]);
 }

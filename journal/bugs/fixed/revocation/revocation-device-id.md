@@ -11,6 +11,7 @@
 
 Refusing a repeated device key on the servers was no option, since they keep no state of a registration.
 
-**What remains.** Until the address has revoked, a renewal with a stolen key of a profile of 0.3 counts as that profile's own. That thief holds the address's keys already.
+**The keys of 0.3.** That left a renewal with a stolen key of such a profile counting as its own, until the address revoked. The upgrade to format 6 replaces each stored key by the claim that the profile has for it.
+A key without one counts only for claims that are no later than the profile's latest at the upgrade. Dropping those keys would have warned of the owner's own unread notices.
 
-**Tests.** `a_device_that_repeats_its_key_and_time_under_the_new_generation_is_not_listed_as_revoked` and `a_registration_with_a_stolen_device_key_is_foreign_to_the_profile_that_made_the_key` in the server's simulation.
+**Tests.** `a_device_that_repeats_its_key_and_time_under_the_new_generation_is_not_listed_as_revoked` and `a_registration_with_a_stolen_device_key_is_foreign_to_the_profile_that_made_the_key` in the server's simulation. `renewal_with_a_device_key_of_an_earlier_release_is_foreign` in `qcf-client`.

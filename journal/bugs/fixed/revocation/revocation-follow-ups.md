@@ -12,7 +12,7 @@ There was a second case. A named sender's revoked device could follow up in the 
 | Sign with the first request's scalar | 48 bytes of a note of 240, in a released format. The source erases that scalar after 31 days, for forward secrecy. |
 | A MAC under the secret that this scalar shares with the new generation's identity | Needs the scalar too, a pairing for each follow-up inside a commit, and a new kind of record |
 | Make the follow-up's U a multiple of the first request's | No bytes, but the later scalar would reveal the earlier one, and it is a construction without a proof |
-| **Derive the tag of the answered reply from its session key** | Chosen, with the marking. It takes no byte, and the tag was not released yet. |
+| **Derive the tag of the answered reply from its session key** | Chosen, with the marking. It takes no byte. A reader [still accepts the earlier tag](operator-202.md). |
 
 **Fix.** A follow-up already ended with 4 bytes of the id of the reply that it answers, which a thief can find in the public log. They now derive from that reply's session key, which only the source and the replying profile have.
 The profile stores the generation under which it sent each reply, since a copy of the profile has the earlier session keys. It also stores the generation whose key opened each request.

@@ -1,5 +1,7 @@
 //! The upgrade from format version 5.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::work::Work;
 use qcf_protocol::{
@@ -12,6 +14,8 @@ use crate::profile::{
     Device, Entry, Identity, ProfileErrorKind, StorageResult, Transaction,
     credential::{EarlierDeviceKey, OwnDevice},
     devices::compute_device_id,
+    message_store::SummaryKind,
+    thread_origin::ThreadOrigin,
 };
 
 /// `Suffix` is `()` in version 5, and the absent unfinished solution in version 6.
@@ -30,9 +34,13 @@ impl<Suffix: BorshSerialize + BorshDeserialize> Entry for StoredWork<Suffix> {
 }
 
 pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
-    for step in
-        [bind_device_keys, revoke_earlier_senders, extend_stored_work, add_undelivered_notes]
-    {
+    for step in [
+        bind_device_keys,
+        revoke_earlier_senders,
+        add_thread_generations,
+        extend_stored_work,
+        add_undelivered_notes,
+    ] {
         match step(transaction) {
             // A damaged row fails only the calls that read it, as it did before.
             Err(ProfileErrorKind::Damaged(_)) => {}
@@ -78,6 +86,45 @@ fn revoke_earlier_senders(transaction: &Transaction) -> StorageResult<()> {
         let generation = list.get_generation_by_network_id(&network_id, sender);
         generation.is_some_and(|it| sent_s < it.time_s.into())
     })
+}
+
+/// Version 5 did not store which key opened a request. The latest generation's key yields its secret again.
+fn add_thread_generations(transaction: &Transaction) -> StorageResult<()> {
+    let (Some(generation), Some(network_id), Some(identity)) = (
+        transaction.get_last_generation()?,
+        transaction.get_network_id()?,
+        transaction.get::<Identity>(&())?,
+    ) else {
+        return Ok(());
+    };
+    let mut keys = BTreeMap::new();
+    for (period, _, key) in
+        transaction.list_generation_keys()?.iter().filter(|it| it.1 == generation)
+    {
+        keys.insert(
+            *period,
+            key.prepare(&generation.encode_identity(&network_id, *period, &identity.address)),
+        );
+    }
+    let summaries = transaction.select_summaries(|it| it.kind == SummaryKind::Request)?;
+    let requests = transaction.scan_entries(&summaries, |summary, entry| {
+        let (capability, period) = (entry.capability.as_ref()?, entry.message.log.period);
+        // No earlier key is tried on a later record, whose own key may be erased by now.
+        let is_late =
+            entry.message.time_ms > Some(u64::from(generation.get_last_earlier_expiry_s()) * 1000);
+        (is_late || capability.is_opened_by(keys.get(&period)?))
+            .then_some((summary.thread_tag, entry))
+    })?;
+    for (tag, entry) in requests {
+        if !transaction.claims_thread(&entry)? {
+            transaction.put(&ThreadOrigin {
+                tag,
+                generation: Some(generation),
+                verified_revocation_count: None,
+            })?;
+        }
+    }
+    Ok(())
 }
 
 fn extend_stored_work(transaction: &Transaction) -> StorageResult<()> {

@@ -71,6 +71,12 @@ impl Assembler {
 
     pub fn add_heads(&mut self, mailbox_heads: MailboxHeads) {
         let heads = mailbox_heads.heads.clone();
+        let count_revocations =
+            |it: &MailboxHeads| it.checkpoint.get_header().get_revocation_count();
+        if count_revocations(&mailbox_heads) > self.best_heads.as_ref().map_or(0, count_revocations)
+        {
+            self.events.push_back(FetchEvent::Revocations(mailbox_heads.checkpoint.clone()));
+        }
         let get_rank =
             |heads: &MailboxHeads| (heads.nonce.is_some(), heads.checkpoint.get_header().height);
         let best_heads = match self.best_heads.take() {

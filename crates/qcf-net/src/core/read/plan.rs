@@ -7,7 +7,7 @@ use std::{
 };
 
 use qcf_protocol::{
-    LogId, MailboxSelector, VerifiedPage,
+    LogId, MailboxSelector, VerifiedCheckpoint, VerifiedPage,
     read::{Origin, align_position},
 };
 
@@ -34,6 +34,8 @@ pub struct FetchPlan {
 /// What a fetch reports while it runs.
 #[derive(Debug)]
 pub enum FetchEvent {
+    /// A server has shown this checkpoint, with more revocations than any before it.
+    Revocations(VerifiedCheckpoint),
     /// The number of records to download has risen to this value.
     Total(u64),
     /// The cursor that [`FetchPlan::start_time_ms`] stands for. It precedes the pages of `log`.

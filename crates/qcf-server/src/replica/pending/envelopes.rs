@@ -26,7 +26,9 @@ impl ReplicaHandle {
             nonce_proof,
             state: prove_mixing(&tip)?,
             keys: keys.map(|key| key.encryption_key).collect(),
-            revocations: tip.get_revocations().create_suffix(request.revocation_start),
+            revocations: Some(tip.get_revocations().create_suffix(request.revocation_start))
+                .filter(|it| it.entries.len() <= request.max_revocation_count as usize)
+                .unwrap_or_default(),
             offer: self.create_upload_offer(&tip),
         })
     }

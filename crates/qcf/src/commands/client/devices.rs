@@ -80,6 +80,7 @@ pub fn run(arguments: Arguments) -> CommandResult {
 fn format_device((index, device): (usize, &Device)) -> String {
     let state = match (device.is_this_profile, device.is_own) {
         (true, _) if index == 0 && device.is_revoked => "This profile, REVOKED",
+        (true, _) if device.is_revoked => "Revoked, this profile's earlier registration",
         _ if device.is_revoked && !device.needs_warning() => "Revoked",
         (true, _) if index == 0 => "This profile",
         (true, _) => "This profile's other registration",

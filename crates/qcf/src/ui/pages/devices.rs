@@ -55,6 +55,9 @@ pub fn render_devices(devices: &[Device], completeness: &Completeness) -> Markup
 fn render_device(device: &Device, is_first: bool) -> Markup {
     let (tone, state, action) = match (device.is_this_profile, device.is_own) {
         (true, _) if is_first && device.is_revoked => (Tone::Danger, "This device, revoked", None),
+        (true, _) if device.is_revoked => {
+            (Tone::Good, "This device's earlier registration, revoked", None)
+        }
         _ if device.is_revoked && !device.needs_warning() => (Tone::Caution, "Revoked", None),
         (true, _) if is_first => (Tone::Good, "This device", None),
         (true, _) => (Tone::Good, "This device's other registration", None),

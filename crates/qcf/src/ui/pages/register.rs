@@ -16,7 +16,9 @@ use qcf_client::{
 use super::{AppState, devices::render_devices};
 use crate::describe_send::PROOF_EMAIL_WARNING;
 use crate::{
-    describe::{describe_key_status, describe_revoking_device, format_time},
+    describe::{
+        REVOCATION_RESULT_TEXT, describe_key_status, describe_revoking_device, format_time,
+    },
     ui::{
         form::{PostedForm, TRUNCATION_WARNING},
         format::render_address,
@@ -29,6 +31,8 @@ use crate::{
 };
 
 const REFRESH_INTERVAL_S: u64 = 5;
+const REVOCATION_HINT: &str =
+    "For a device that is lost, seized or unknown. The next page says what that does.";
 
 /// What the form that starts a registration holds.
 #[derive(Default)]
@@ -167,6 +171,7 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
     let read_devices = app.use_profile(|it| Ok((it.get_completeness()?, it.list_devices()?)));
     let (mut completeness, devices) = read_devices.await?;
     app.polling.expire_checks(&mut completeness);
+    let is_only_device = devices.iter().enumerate().all(|(index, it)| it.is_revoked == (index > 0));
     let devices = render_devices(&devices, &completeness);
     // `render_start` shows the key status itself, and every page warns of a revoking device.
     let key_warning = html! {
@@ -190,7 +195,11 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
         Some(unfinished) => html! { (key_warning) (render_unfinished(&unfinished)) },
         None => render_start(app, &start_form).await?,
     };
+    // A later device or revocation ends the message.
+    let has_revoked =
+        status.is_some_and(|it| it.is_revoking && it.result == Some(Ok(()))) && is_only_device;
     Ok(html! {
+        @if has_revoked { p.banner role="status" { (render_badge(Tone::Good, "Done")) " " (REVOCATION_RESULT_TEXT) } }
         @if let Some(cause) = cause { (render_banner(Tone::Caution, &format!("The registration has stopped. {cause}"))) }
         (content)
         (devices)
@@ -210,6 +219,28 @@ fn render_unfinished(unfinished: &UnfinishedRegistration) -> Markup {
             button { "Continue" }
         }
         @if unfinished.uses_codes { (render_code_forms(&unfinished.address)) }
+        (render_revocation_link_target(&unfinished.address, unfinished.is_revoking))
+    }
+}
+
+fn render_revocation_button() -> Markup {
+    html! {
+        p #revoke { button.secondary name="revokes_others" value="true" { "Revoke all other devices" } }
+        p.hint { (REVOCATION_HINT) }
+    }
+}
+
+/// The warnings of every page link to `#revoke`, also during a registration.
+fn render_revocation_link_target(address: &Address, is_revoking: bool) -> Markup {
+    html! {
+        @if is_revoking {
+            p #revoke .hint { "The other devices are cut off once this has finished." }
+        } @else {
+            form method="post" action="register" {
+                input type="hidden" name="address" value=(address.as_str());
+                (render_revocation_button())
+            }
+        }
     }
 }
 
@@ -278,14 +309,17 @@ async fn render_start(app: &AppState, form: &StartForm) -> Result<Markup, PageEr
                 input type="checkbox" name="uses_codes" value="true" checked[form.uses_codes];
                 span { "I cannot send mail from this address" small { "Each server then mails you a code, even if one email from you would do." } }
             }
-            label #revoke .choice {
-                input type="checkbox" name="revokes_others" value="true" checked[form.revokes_others];
-                span { "Revoke all other devices" small { "For a device that is lost, seized or unknown. The next page says what that does." } }
+            @if address.is_none() {
+                label #revoke .choice {
+                    input type="checkbox" name="revokes_others" value="true" checked[form.revokes_others];
+                    span { "Revoke all other devices" small { (REVOCATION_HINT) } }
+                }
             }
             button { @if address.is_some() { "Renew the keys" } @else { "Register" } }
             @if let Some(address) = &form.hinted_address {
                 " " button.secondary name="confirmed_address" value=(address.as_str()) { "Register anyway" }
             }
+            @if address.is_some() { (render_revocation_button()) }
         }
     })
 }
@@ -316,6 +350,7 @@ fn render_running(status: &Status) -> Markup {
         }
         @if let Some(email) = &status.email { (render_email(email)) }
         @if is_awaiting_codes(status) { (render_code_forms(&status.address)) }
+        (render_revocation_link_target(&status.address, status.is_revoking))
     }
 }
 

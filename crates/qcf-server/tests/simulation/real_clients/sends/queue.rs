@@ -91,7 +91,8 @@ fn a_large_roster_with_a_short_round_trip_answers_an_upload() {
 
 /// Returns an upload of `submission` with the usual schedule, from new terms of `replica`.
 async fn schedule_upload(replica: &ReplicaHandle, submission: EnvelopeSubmission) -> PaddedUpload {
-    let request = TermsRequest { nonce: Nonce([7; 32]), revocation_start: 0 };
+    let request =
+        TermsRequest { nonce: Nonce([7; 32]), revocation_start: 0, max_revocation_count: 0 };
     let terms = replica.get_send_terms(request).await.unwrap();
     let slot = submission.envelopes[0].slot;
     PaddedUpload {

@@ -20,6 +20,7 @@ use qcf_protocol::{
 use qcf_store::fault_injection::PowerLoss;
 
 mod follow_ups;
+mod list_download;
 mod resumption;
 mod verdicts;
 
@@ -175,16 +176,18 @@ fn create_revocation(cluster: &Cluster, address: &Address, signer_count: usize) 
     let generation = list.get_generation(&cluster.network, address);
     let claim = Claim {
         address: address.clone(),
-        device_key: SigningKey::from_bytes(&[list.get_count() as u8 + 1; 32]).get_public_key(),
+        device_key: SigningKey::from_bytes(&[(list.get_count() + 1) as u8; 32]).get_public_key(),
         time_s: to_seconds(cluster.get_time_ms()),
         scope: ClaimScope { extended_period: None, generation, is_revoking: true },
     };
     let certificate = certify_claim(cluster, &claim, signer_count);
     let digests = AddressDigests::new(&cluster.network, address);
+    let difficulty = 2 * list.compute_price(&cluster.network, &digests, None).unwrap();
     let mut revocation =
-        Revocation { digests, listing_index: None, certificate, difficulty: 8, work: Work([0; 4]) };
+        Revocation { digests, listing_index: None, certificate, difficulty, work: Work([0; 4]) };
     let challenge = revocation.compute_work_challenge(&cluster.network);
-    revocation.work = Work::solve(&challenge, 8, || std::ops::ControlFlow::Continue(())).unwrap();
+    revocation.work =
+        Work::solve(&challenge, difficulty, || std::ops::ControlFlow::Continue(())).unwrap();
     revocation
 }
 

@@ -23,7 +23,7 @@ use super::{
     input::{ask_confirmation, is_interactive},
 };
 use crate::{
-    describe::{describe_device_list, format_time},
+    describe::{REVOCATION_RESULT_TEXT, describe_device_list, format_time},
     outcome::{CommandError, CommandResult, Exit, Report, print_warning},
     progress::Progress,
     runtime::block_on,
@@ -156,8 +156,7 @@ fn create_report(registered: &Registered, network: &Network, has_revoked: bool) 
         format_time(keys_end_ms),
     );
     if has_revoked {
-        text +=
-            "\nEvery other device is revoked, and can read no request that is sent from now on.";
+        text += &format!("\n{REVOCATION_RESULT_TEXT}");
     }
     if !rejected_servers.is_empty() {
         text += &format!(

@@ -226,3 +226,37 @@ fn the_tag_of_an_earlier_build_names_its_reply_and_proves_no_source() {
         assert!(answer_reply(cluster, "forged").await.1.is_unverified_follow_up);
     });
 }
+
+/// journal/bugs/fixed/revocation/clients-201.md
+#[test]
+fn the_deletion_of_a_named_request_verifies_no_follow_up_of_its_revoked_device() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let [phone, laptop, early, late] = [(); 4].map(|()| cluster.create_user());
+        let (address, note) =
+            (Address::parse("bo@news.example").unwrap(), Note::new("it is me").unwrap());
+        cluster.register_user(&phone, &get_address()).await;
+        for device in [&early, &late] {
+            cluster.register_user(device, &address).await;
+        }
+        let id = cluster
+            .run_client(TIMEOUT_MS, phone.send_named(&address, &note))
+            .await
+            .unwrap()
+            .id
+            .unwrap();
+        cluster.fetch_inbox(&early).await;
+        continue_thread(cluster, &early, &id, &phone, "genuine").await;
+        cluster.fetch_inbox(&early).await;
+        early.get_profile().delete(&id).unwrap();
+        assert_eq!(fetch_follow_ups(cluster, &early).await, [&["genuine"][..], &[]]);
+
+        revoke_others(cluster, &laptop).await;
+        cluster.fetch_inbox(&late).await;
+        late.get_profile().delete(&id).unwrap();
+        let reply_id = phone.get_profile().list_messages().unwrap().pop().unwrap().id;
+        send_answer(cluster, &phone, &reply_id, "forged").await;
+        for reader in [&early, &late] {
+            assert_eq!(fetch_follow_ups(cluster, reader).await, [&[][..], &["genuine", "forged"]]);
+        }
+    });
+}
