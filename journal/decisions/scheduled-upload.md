@@ -67,7 +67,8 @@ Only padding that enters blocks would remove this.
 | The same if they drop only notes | About 1.1 (computed) | The same |
 | Syncs that download manifests beside 13 that withhold (computed) | 3% to 10% | 33% |
 
-The counts are of 30 notes each, in `queued_note_leaves_within_a_few_syncs_beside_13_faulty_servers_of_40`. A relay holds a sync's second connection for as much longer. A stall of about 1 s on the upload's way now loses it, as does
+The counts are of 30 notes each, in `queued_note_leaves_within_a_few_syncs_beside_13_faulty_servers_of_40`, whose servers are mocks. One run of the simulation had 40 real replicas 100 ms apart, of which 13 had just crashed.
+Each of its 20 notes left with its first sync, which took 7.0 to 7.4 s. A relay holds a sync's second connection for as much longer. A stall of about 1 s on the upload's way now loses it, as does
 an epoch that starts during it. Uploads are no longer shed under load, since their terms are.
 
 A sync of 0dcaf61f took about 4 s, because it closed at the first block's answer, which is what showed the note. The upload leaves after 3 s. A fixed close must then allow for the slowest way to the server, the slowest two blocks and

@@ -29,6 +29,7 @@ mod records;
 mod sealing;
 mod status;
 mod submission;
+mod sync_schedule;
 mod sync_store;
 mod sync_upload;
 mod turn;

@@ -10,6 +10,7 @@ use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
     Digest,
     mixing::{Manifest, ManifestMatch, ManifestProgress, MixingSlot, SentSubmission, SlotKey},
+    note::MAX_PART_COUNT,
 };
 use tokio::time::Instant;
 
@@ -174,9 +175,11 @@ impl Transaction<'_> {
         self.check_undelivered_notes(network, terms.terms.get_first_unfinished_slot())?;
         let (mut started, slot) = (StartedUpload::default(), terms.slot_keys[0].slot);
         let earlier = self.get::<UnconfirmedUpload>(&())?;
-        if self.is_locked(&self.get_upload_lock_id())?
-            || earlier.as_ref().is_some_and(|it| it.slot.number < slot.number)
-        {
+        // The server's verdict covers only these slots, and padding may stand for the longest note.
+        let can_repeat = |it: &UnconfirmedUpload| {
+            it.slot.number == slot.number && terms.slot_keys.len() == MAX_PART_COUNT
+        };
+        if self.is_locked(&self.get_upload_lock_id())? || !earlier.as_ref().is_none_or(can_repeat) {
             started.delay = Some(QueueDelay::EarlierUpload);
             return Ok(started);
         }

@@ -10,43 +10,33 @@ use std::{fmt, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use qcf_protocol::{
     Digest,
-    mixing::{ManifestQuery, MixingSlot, SentSubmission, UploadAnswer, compute_work_expiry_ms},
+    mixing::{ManifestQuery, SentSubmission, UploadAnswer},
 };
 use tokio::{
     sync::{oneshot, watch},
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-use super::sync_store::{
-    CommitDuration, LastBeacon, SlotResult, StartedUpload, SyncState, UnconfirmedUpload, UploadEnd,
-    UploadTerms,
+use super::{
+    sync_schedule::{PauseInputs, UploadPlan, get_reserved_time},
+    sync_store::{
+        CommitDuration, LastBeacon, SlotResult, StartedUpload, SyncState, UnconfirmedUpload,
+        UploadEnd, UploadTerms,
+    },
 };
 use crate::{
     Client, InputError, ProfileError, SyncDifference,
-    core::{FreshTerms, Operation, Outcome, RoundTrips, Traffic, UploadSchedule, WorkPool},
+    core::{FreshTerms, Operation, Outcome, Traffic, UploadSchedule, WorkPool},
     profile::Transaction,
     read::has_slow_link,
 };
 
 /// Longer than the device's own work between a response and the next request.
 const STEP_INTERVAL: Duration = Duration::from_millis(250);
-/// The time that every sync leaves for sealing a note, and for its own commit and that of its read.
-const MIN_COMMIT_TIME: Duration = Duration::from_secs(2);
-/// On a slow disk it is this many times a [`CommitDuration`]: for the read's commit and the note's, which is larger.
-const COMMIT_TIME_FACTOR: u32 = 4;
-const MAX_COMMIT_TIME: Duration = Duration::from_secs(20);
-/// The pauses before an upload leave it this long.
-const RESERVED_UPLOAD_TIME: RoundTrips = RoundTrips(32);
-/// An upload that the time budget leaves less than this is padding.
-const MIN_NOTE_TIME: RoundTrips = RoundTrips(20);
 /// A sync waits this long at most for its downloads, whose pace the sealing of a note could change.
 const MAX_DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
 /// The same on a slow link, where the upload and a download would both miss their timeouts.
 const MAX_SLOW_DOWNLOAD_WAIT: Duration = Duration::from_secs(60);
-/// The work window for each unit of difficulty: 13 s by default, or three times what a server core needs.
-const WORK_TIME_PER_EVALUATION: Duration = Duration::from_micros(400);
-/// Every sync has a work window if one of this length suffices, as on a local cluster.
-const MIN_WORK_WINDOW: Duration = Duration::from_millis(500);
 /// A sync downloads the manifests of an unconfirmed upload for this long, and the next one continues.
 const MAX_MANIFEST_TIME: Duration = Duration::from_secs(60);
 
@@ -103,14 +93,6 @@ pub(crate) struct PreparedUpload {
     pauses: PauseInputs,
     /// With the operation for its manifests.
     abandoned_upload: Option<(UnconfirmedUpload, Operation)>,
-}
-
-/// What decides the pauses before an upload. None of it depends on the queue.
-struct PauseInputs {
-    last_beacon: Option<LastBeacon>,
-    commit_duration: Duration,
-    /// Whether this sync downloads the manifests of an earlier upload, and so seals no note.
-    is_resolving: bool,
 }
 
 /// One call of [`Client::run_sync_upload`].
@@ -276,8 +258,10 @@ impl UploadCall<'_> {
         let terms_time = Instant::now();
         self.wait_for_downloads(&operation).await;
         let start = self.wait_for_next_step().await;
-        let (terms, work_end, schedule) =
-            self.schedule_upload(&operation, (terms, terms_time), pauses, start);
+        let UploadPlan { slot_keys, work_end, schedule, delay } =
+            pauses.plan_upload(&operation, &terms, terms_time, start, self.deadline);
+        self.record_delay(delay);
+        let terms = UploadTerms { terms: Arc::new(terms), slot_keys };
 
         let (sender, receiver) = oneshot::channel();
         let commit = async {
@@ -298,47 +282,6 @@ impl UploadCall<'_> {
         };
         let (end, committed) = tokio::join!(biased; upload, commit);
         committed.map(|(started, duration)| (terms, started, end, duration))
-    }
-
-    /// Returns the terms with the upload's slots, the end of the work window, and the schedule of the upload.
-    /// Without a slot or enough time, the upload is padding that leaves at `start`.
-    fn schedule_upload(
-        &self,
-        operation: &Operation,
-        (terms, terms_time): (FreshTerms, Instant),
-        PauseInputs { last_beacon, commit_duration, is_resolving }: PauseInputs,
-        start: Instant,
-    ) -> (UploadTerms, Instant, UploadSchedule) {
-        let has_time =
-            start + MIN_COMMIT_TIME + operation.get_delay(MIN_NOTE_TIME) <= self.deadline;
-        let spare_time = self.deadline - (start + get_reserved_time(operation));
-        let commit_time = (COMMIT_TIME_FACTOR * commit_duration).min(MAX_COMMIT_TIME);
-        let extra_commit_time = commit_time.saturating_sub(MIN_COMMIT_TIME).min(spare_time);
-        let spare_time = spare_time - extra_commit_time;
-        let commit_time = MIN_COMMIT_TIME + extra_commit_time;
-        let create_schedule = |upload_time: Instant| {
-            // A work window, or a slow link's downloads, would use up the step's whole timeout.
-            let has_long_pause =
-                upload_time > start + MIN_WORK_WINDOW + commit_time || has_slow_link(operation);
-            let step_end =
-                if has_long_pause { upload_time } else { terms_time } + operation.get_timeout();
-            // The other half of the budget is for manifests and work.
-            let duration = ((self.deadline - upload_time) / 2).min(step_end - upload_time);
-            let duration = duration.max(operation.get_delay(RESERVED_UPLOAD_TIME));
-            operation.schedule_upload(&terms, upload_time, duration, self.deadline)
-        };
-        let list_slots = |work_end| {
-            operation.list_upload_slots(&terms, &create_schedule(work_end + commit_time))
-        };
-        let window = list_slots(start).first().map(|it| select_work_window(&it.slot, last_beacon));
-        let work_end = start + window.filter(|_| !is_resolving).unwrap_or_default().min(spare_time);
-        let mut slot_keys = list_slots(work_end);
-        slot_keys.retain(|_| has_time);
-        let delay = if has_time { QueueDelay::NoSlot } else { QueueDelay::TimeBudget };
-        self.record_delay(slot_keys.is_empty().then_some(delay));
-        let schedule =
-            create_schedule(if slot_keys.is_empty() { start } else { work_end + commit_time });
-        (UploadTerms { terms: Arc::new(terms), slot_keys }, work_end, schedule)
     }
 
     async fn start_upload(
@@ -466,21 +409,5 @@ impl UploadCall<'_> {
     fn record_delay(&self, delay: Option<QueueDelay>) {
         let mut report = self.report.lock();
         report.delay = report.delay.or(delay);
-    }
-}
-
-/// Returns the time that is reserved from the end of the work window to the end of the upload.
-fn get_reserved_time(operation: &Operation) -> Duration {
-    MIN_COMMIT_TIME + operation.get_delay(RESERVED_UPLOAD_TIME)
-}
-
-/// Returns how long a sync waits for work before its upload, with a queued note or without. A device that
-/// syncs too rarely for its work to last until the next sync could otherwise never send.
-fn select_work_window(slot: &MixingSlot, last_beacon: Option<LastBeacon>) -> Duration {
-    let window = WORK_TIME_PER_EVALUATION * slot.record_difficulty;
-    match last_beacon {
-        _ if window <= MIN_WORK_WINDOW => MIN_WORK_WINDOW,
-        Some(LastBeacon(number)) if compute_work_expiry_ms(number) < slot.end_ms => window,
-        _ => Duration::ZERO,
     }
 }

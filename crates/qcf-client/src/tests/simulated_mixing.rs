@@ -58,6 +58,8 @@ pub struct Mixing {
     pub behavior: MixingBehavior,
     /// The entries of a manifest before its records', and after them.
     pub cover_counts: (usize, usize),
+    /// The first slot that the terms do not offer to an upload.
+    pub first_full_slot: Option<u64>,
     pub cover_mailbox: u32,
     /// As blocks with a header of version 1 append them.
     pub has_unsalted_manifests: bool,
@@ -143,7 +145,7 @@ impl State {
                     keys: vec![KEY],
                     offer: UploadOffer {
                         clock_ms: self.mixing.read_clock_ms(),
-                        slots: 0..u64::MAX,
+                        slots: 0..self.mixing.first_full_slot.unwrap_or(u64::MAX),
                     },
                 }))
             }

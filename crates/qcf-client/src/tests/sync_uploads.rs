@@ -246,3 +246,32 @@ async fn device_whose_commits_take_3_s_sends_once_a_sync_has_measured_that() {
         assert_eq!(upload.await.delay, expected_delay);
     }
 }
+
+/// journal/bugs/fixed/server/refuse-1.md
+#[tokio::test(start_paused = true)]
+async fn note_stays_queued_while_the_backlog_is_full_and_needs_no_manifest() {
+    let simulation = create_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    simulation.lock().mixing.first_full_slot = Some(0);
+    assert_eq!(run_sync(&source).await.upload.unwrap().delay, Some(QueueDelay::NoSlot));
+    assert_eq!(find_upload(&simulation.take_calls()).submission, None);
+    simulation.lock().mixing.first_full_slot = None;
+    assert_eq!(sync_later(&simulation, &source).await.accepted_ids.len(), 1);
+    assert!(!simulation.take_calls().iter().any(Call::is_collection));
+}
+
+/// A server would refuse the repeat of a long note, and confirm that of padding.
+#[tokio::test(start_paused = true)]
+async fn lost_upload_is_not_repeated_while_a_later_slot_is_full() {
+    let simulation = create_simulation();
+    for user in &create_reader_and_source(&simulation).await {
+        simulation.lock().mixing.first_full_slot = None;
+        lose_upload(&simulation, user).await;
+        let slot = find_upload(&simulation.take_calls()).slots.start;
+        simulation.lock().mixing.first_full_slot = Some(slot + 1);
+        run_sync(user).await;
+        assert_eq!(find_upload(&simulation.take_calls()).submission, None);
+        sync_later(&simulation, user).await;
+        assert!(simulation.take_calls().iter().any(Call::is_collection));
+    }
+}

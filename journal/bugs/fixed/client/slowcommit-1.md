@@ -10,6 +10,8 @@
 
 **The same mistake elsewhere.** Padding that left in place of a late commit was not recorded as an upload. A watcher who cut it saw no manifests in the next sync, and so learned that the commit was late. It is now resolved like any other.
 
+On real processes with 0.8 s added to each fsync, three syncs had all reported `storage`. Now the second sends.
+
 **Cost.** One more commit in each sync.
 
 **Tests.** `device_whose_commits_take_3_s_sends_once_a_sync_has_measured_that` and `padding_in_place_of_a_late_commit_is_resolved_like_any_lost_upload`.
