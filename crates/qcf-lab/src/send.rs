@@ -192,7 +192,9 @@ impl Sender {
             let mut proof = match envelope.search_manifest(0, &manifest) {
                 ManifestMatch::Saved(proof) => proof,
                 ManifestMatch::Absent => return Ok(Delivery::Absent),
-                ManifestMatch::Ambiguous => bail!("two records have the fingerprint"),
+                ManifestMatch::Ambiguous | ManifestMatch::Uncertain => {
+                    bail!("another record may have the fingerprint")
+                }
             };
             // The opened envelope matters only to a third party, and costs a pairing to verify.
             if let (false, Inclusion::Manifest(inclusion)) = (is_first, &mut proof.inclusion) {

@@ -88,6 +88,7 @@ def check_shapes(history: History, verdict: Verdict) -> None:
         if (
             sync.is_killed
             or "error" in sync.output
+            or sync.output["upload"] is None
             or sync.profile in interrupted_profiles
         ):
             interrupted_profiles.add(sync.profile)

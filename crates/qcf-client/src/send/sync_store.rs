@@ -250,11 +250,15 @@ impl Transaction<'_> {
         let Some((entry_id, sent)) = self.load_uploading_entry(upload.entry_id)? else {
             return Ok(None);
         };
-        let SlotResult::Finished(manifest) = result else {
-            self.dequeue_entry(&entry_id)?;
-            return self.mark_note_lost(entry_id, SendEvent::NoReceipt).map(|()| None);
+        let manifest_match = match result {
+            SlotResult::Finished(manifest) => sent.search_manifest(0, &manifest),
+            _ => ManifestMatch::Uncertain,
         };
-        match sent.search_manifest(0, &manifest) {
+        match manifest_match {
+            ManifestMatch::Uncertain => {
+                self.dequeue_entry(&entry_id)?;
+                self.mark_note_lost(entry_id, SendEvent::NoReceipt).map(|()| None)
+            }
             ManifestMatch::Absent => self.requeue_entry(entry_id).map(|()| None),
             ManifestMatch::Saved(_) | ManifestMatch::Ambiguous => {
                 if sent.get_last_slot() == sent.get_first_slot() {

@@ -137,7 +137,7 @@ impl Core {
                     Outcome::Refused(Refusal::BatchAbandoned)
                 }
                 ManifestMatch::Absent => Outcome::Refused(Refusal::NotInSlot),
-                ManifestMatch::Ambiguous => Outcome::Unresolvable,
+                ManifestMatch::Ambiguous | ManifestMatch::Uncertain => Outcome::Unresolvable,
             },
             Err(outcome) => outcome.clone(),
         };

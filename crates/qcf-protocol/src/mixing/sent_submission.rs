@@ -33,8 +33,10 @@ pub enum ManifestMatch {
     Saved(Box<SavedProof>),
     /// The record will never appear.
     Absent,
-    /// Another record of its mailbox has its fingerprint, or may have, so only the mailbox tells its position.
+    /// Another record of its mailbox has its fingerprint, so only the mailbox tells its position.
     Ambiguous,
+    /// The record has no acceptance, and its unsalted fingerprint may have matched by chance.
+    Uncertain,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -146,9 +148,10 @@ impl SentSubmission {
             }
         }
         let Some((position, part, page)) = last_match else { return ManifestMatch::Absent };
-        let is_certain =
-            positions.len() == 1 && (self.is_accepted() || unsalted_count <= MAX_UNSALTED_COUNT);
-        let Some(proof) = page.find_receipt(&part).filter(|_| is_certain) else {
+        if !self.is_accepted() && unsalted_count > MAX_UNSALTED_COUNT {
+            return ManifestMatch::Uncertain;
+        }
+        let Some(proof) = page.find_receipt(&part).filter(|_| positions.len() == 1) else {
             return ManifestMatch::Ambiguous;
         };
         let envelope = self.acceptance.clone().map(|(_, mut acceptance)| OpenedEnvelope {

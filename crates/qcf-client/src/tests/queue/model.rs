@@ -6,6 +6,7 @@ use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use qcf_protocol::{Digest, Rejection};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rustix::fs::{XattrFlags, setxattr};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -187,10 +188,14 @@ impl Model {
         }
     }
 
-    /// Overwrites the file, which keeps its inode.
+    /// Overwrites the file if the file system lets the profile recognize that, and replaces it otherwise.
     fn restore_backup(&mut self) {
         let Some(backup) = self.backup.take() else { return };
-        fs::write(self.get_database_path(), backup).unwrap();
+        let path = self.get_database_path();
+        if setxattr(&path, "user.probe", &[0], XattrFlags::empty()).is_err() {
+            fs::rename(&path, path.with_file_name(Draft::generate_id().to_string())).unwrap();
+        }
+        fs::write(path, backup).unwrap();
         // It undoes cancellations too.
         self.notes.iter_mut().for_each(|note| note.expectation = Expectation::AtMostOnce);
     }

@@ -2,6 +2,7 @@
 
 use std::{fs, time::Duration};
 
+use qcf_protocol::Rejection;
 use tokio::time::sleep;
 
 use super::{
@@ -144,6 +145,28 @@ async fn sync_reports_an_upload_whose_manifests_are_deleted() {
     assert_eq!((upload.queued_count, upload.possibly_lost_ids.len()), (0, 1));
 }
 
+/// journal/bugs/fixed/client/upgrade-201.md
+#[tokio::test(start_paused = true)]
+async fn sync_trusts_no_unsalted_fingerprint_in_a_busy_mailbox() {
+    for (cover_count, expected_counts) in [(20, (1, 0)), (400, (0, 1))] {
+        let simulation = create_simulation();
+        let source = User::new(&simulation);
+        queue(&source, &create_draft("unanswered"));
+        simulation.set_mixing_behavior(MixingBehavior::RejectUpload(Rejection::NoQuorum));
+        assert!(!run_sync(&source).await.upload.unwrap().is_confirmed);
+        simulation.set_mixing_behavior(MixingBehavior::Honest);
+        let mailbox = simulation.get_log(&get_ada()).mailbox;
+        {
+            let mixing = &mut simulation.lock().mixing;
+            (mixing.cover_counts.0, mixing.cover_mailbox) = (cover_count, mailbox);
+            mixing.has_unsalted_manifests = true;
+        }
+        let upload = sync_later(&simulation, &source).await;
+        assert_eq!((upload.accepted_ids.len(), upload.possibly_lost_ids.len()), expected_counts);
+        assert_eq!(upload.queued_count, 0);
+    }
+}
+
 /// journal/bugs/fixed/client/copy-1.md
 #[tokio::test(start_paused = true)]
 async fn copy_of_a_profile_uses_neither_the_queue_nor_the_work_of_the_original() {
@@ -204,11 +227,17 @@ async fn note_whose_work_never_finishes_is_reported_and_holds_up_no_other() {
 /// journal/bugs/fixed/client/clients-6.md
 #[tokio::test(start_paused = true)]
 async fn each_sync_after_the_first_sends_a_note() {
-    let simulation = create_costly_simulation();
-    let source = User::new(&simulation);
-    (0..6).for_each(|index| drop(queue(&source, &create_draft(&index.to_string()))));
-    for expected_count in (0..=6).rev() {
-        assert_eq!(sync_later(&simulation, &source).await.queued_count, expected_count);
+    // Whether old work suffices depends on when in a slot the syncs run.
+    for quarter_count in 0..4 {
+        let simulation = create_costly_simulation();
+        simulation.advance_time(quarter_count * SLOT_MS / 4);
+        let source = User::new(&simulation);
+        (0..3).for_each(|index| drop(queue(&source, &create_draft(&index.to_string()))));
+        for expected_count in (0..=3).rev() {
+            simulation.advance_time(SYNC_INTERVAL_MS - 60_000);
+            assert_eq!(run_sync(&source).await.upload.unwrap().queued_count, expected_count);
+            simulation.advance_time(if expected_count == 2 { 180_000 } else { 0 });
+        }
     }
 }
 
