@@ -72,7 +72,7 @@ Each of its 20 notes left with its first sync, which took 7.0 to 7.4 s. A relay 
 an epoch that starts during it. Uploads are no longer shed under load, since their terms are.
 
 A sync of 0dcaf61f took about 4 s, because it closed at the first block's answer, which is what showed the note. The upload leaves after 3 s. A fixed close must then allow for the slowest way to the server, the slowest two blocks and
-the way back, so a sync takes 7 s. The first margins were 1 s, 3 s and 0.5 s + `d`, which made it 8.6 s. A budget of 10 s still sends.
+the way back, so a sync takes 7 s. The first margins were 1 s, 3 s and 0.5 s + `d`, which made it 8.6 s. A budget of 10 s still sends, and leaves [less time for the work](../bugs/fixed/client/sync-201.md).
 
 ## The audit
 

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::{QueueDelay, sync_store::LastBeacon};
 use crate::{
-    core::{FreshTerms, Operation, RoundTrips, UploadSchedule},
+    core::{FreshTerms, Operation, UploadSchedule},
     read::has_slow_link,
 };
 
@@ -16,10 +16,12 @@ const MIN_COMMIT_TIME: Duration = Duration::from_secs(2);
 /// On a slow disk it is this many times the last measured one: for the read's commit and the note's, which is larger.
 const COMMIT_TIME_FACTOR: u32 = 4;
 const MAX_COMMIT_TIME: Duration = Duration::from_secs(20);
-/// The pauses before an upload leave it this long.
-const RESERVED_UPLOAD_TIME: RoundTrips = RoundTrips(32);
-/// An upload that the time budget leaves less than this is padding.
-const MIN_NOTE_TIME: RoundTrips = RoundTrips(20);
+/// An upload gets half of the time after the commit. The work window leaves it that within these bounds, and a
+/// slow link's round trip.
+const RESERVED_UPLOAD_TIME: [Duration; 2] =
+    [Duration::from_millis(2400), Duration::from_millis(3200)];
+/// An upload that the time budget leaves less than this, beside that round trip, is padding.
+const MIN_NOTE_TIME: Duration = Duration::from_secs(2);
 /// The work window for each unit of difficulty: 13 s by default, or three times what a server core needs.
 const WORK_TIME_PER_EVALUATION: Duration = Duration::from_micros(400);
 /// Every sync has a work window if one of this length suffices, as on a local cluster.
@@ -52,8 +54,12 @@ impl PauseInputs {
         deadline: Instant,
     ) -> UploadPlan {
         let Self { last_beacon, commit_duration, is_resolving } = self;
-        let has_time = start + MIN_COMMIT_TIME + operation.get_delay(MIN_NOTE_TIME) <= deadline;
-        let spare_time = deadline - (start + get_reserved_time(operation));
+        let excess = operation.get_excess_round_trip();
+        let total_time = deadline - (start + MIN_COMMIT_TIME + excess);
+        let has_time = total_time >= MIN_NOTE_TIME;
+        let reserved_time =
+            (total_time / 2).clamp(RESERVED_UPLOAD_TIME[0], RESERVED_UPLOAD_TIME[1]);
+        let spare_time = total_time.saturating_sub(reserved_time);
         let commit_time = (COMMIT_TIME_FACTOR * commit_duration).min(MAX_COMMIT_TIME);
         let extra_commit_time = commit_time.saturating_sub(MIN_COMMIT_TIME).min(spare_time);
         let spare_time = spare_time - extra_commit_time;
@@ -65,9 +71,9 @@ impl PauseInputs {
             let step_end =
                 if has_long_pause { upload_time } else { terms_time } + operation.get_timeout();
             // The other half of the budget is for manifests and work.
-            let duration = ((deadline - upload_time) / 2).min(step_end - upload_time);
-            let duration = duration.max(operation.get_delay(RESERVED_UPLOAD_TIME));
-            operation.schedule_upload(terms, upload_time, duration, deadline)
+            let wait_start = upload_time + excess;
+            let duration = ((deadline - wait_start) / 2).min(step_end - wait_start);
+            operation.schedule_upload(terms, upload_time, duration.max(reserved_time), deadline)
         };
         let list_slots =
             |work_end| operation.list_upload_slots(terms, &create_schedule(work_end + commit_time));
@@ -83,9 +89,9 @@ impl PauseInputs {
     }
 }
 
-/// Returns the time that is reserved from the end of the work window to the end of the upload.
+/// Returns the time that the downloads leave for the commit and the upload.
 pub(super) fn get_reserved_time(operation: &Operation) -> Duration {
-    MIN_COMMIT_TIME + operation.get_delay(RESERVED_UPLOAD_TIME)
+    MIN_COMMIT_TIME + operation.get_excess_round_trip() + RESERVED_UPLOAD_TIME[1]
 }
 
 /// Returns how long a sync waits for work before its upload, with a queued note or without. A device that

@@ -37,7 +37,7 @@ pub(super) fn create_simulation() -> Arc<Simulation> {
     Simulation::with_slots(4, (SLOT_MS / 1000) as u32)
 }
 
-fn create_costly_simulation() -> Arc<Simulation> {
+pub(super) fn create_costly_simulation() -> Arc<Simulation> {
     let simulation = create_simulation();
     simulation.change_parameters(|parameters| parameters.record_difficulty = COSTLY_DIFFICULTY);
     simulation.advance_time(DAY_MS);

@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 use super::{
     commit_timing::{Committer, start_commit, wait_until},
     queue::{
-        SLOT_MS, SYNC_INTERVAL_MS, create_simulation, empty_queue, queue, record_sync, run_sync,
-        sync_later,
+        SLOT_MS, SYNC_INTERVAL_MS, create_costly_simulation, create_simulation, empty_queue, queue,
+        record_sync, run_sync, sync_later,
     },
     simulated_mixing::MixingBehavior,
     simulation::{Behavior, Call, Simulation},
@@ -274,4 +274,26 @@ async fn lost_upload_is_not_repeated_while_a_later_slot_is_full() {
         sync_later(&simulation, user).await;
         assert!(simulation.take_calls().iter().any(Call::is_collection));
     }
+}
+
+/// journal/bugs/fixed/client/sync-201.md
+#[tokio::test(start_paused = true)]
+async fn budget_of_10_s_leaves_time_for_the_work_on_a_long_route() {
+    let simulation = create_costly_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    simulation.lock().link_delay = Duration::from_millis(600);
+    let options = FetchOptions::default().with_time_budget(Duration::from_secs(10));
+    for expected_delay in [Some(QueueDelay::Work), None] {
+        simulation.advance_time(SYNC_INTERVAL_MS);
+        assert_eq!(source.sync(&options).await.unwrap().upload.unwrap().delay, expected_delay);
+    }
+}
+
+/// journal/bugs/fixed/client/sync-202.md
+#[tokio::test(start_paused = true)]
+async fn upload_arrives_before_its_release_at_a_round_trip_of_6_s() {
+    let simulation = create_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    simulation.lock().link_delay = Duration::from_secs(6);
+    assert_eq!(run_sync(&source).await.upload.unwrap().accepted_ids.len(), 1);
 }

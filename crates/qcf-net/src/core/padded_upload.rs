@@ -22,9 +22,11 @@ use crate::blocking::run_blocking;
 
 /// What the way to the server may take beyond the call for the terms: a lost packet and a late timer.
 const RELEASE_MARGIN: Duration = Duration::from_millis(750);
+/// The longest planned wait at the server. The rest of its limit is for a link that becomes faster.
+const MAX_RELEASE_WAIT: Duration = Duration::from_millis(MAX_RELEASE_DELAY_MS as u64 / 2);
 /// Two blocks, and some leaders that fail or omit envelopes.
 const MIN_HOLD: Duration = Duration::from_secs(2);
-/// If blocks are slow, the hold is this many times the call for the terms, which waits for one.
+/// If blocks are slow, the hold is this many times the wait of the terms for one.
 const HOLD_FACTOR: u32 = 4;
 /// What the answer's way may take beyond half of the call for the terms.
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
@@ -34,8 +36,10 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 pub struct UploadSchedule {
     /// When it leaves the device.
     pub start: Instant,
-    /// From `start` until the server forwards it. It expires then if it has not arrived.
-    release_delay: Duration,
+    /// What a slow link adds to the ways of the terms and of the upload.
+    excess: Duration,
+    /// From then until the server forwards it. It expires if it has not arrived by that time.
+    release_wait: Duration,
     /// From then until the server answers.
     hold: Duration,
     /// From then until the connection closes.
@@ -52,15 +56,15 @@ pub struct PaddedUploadError {
 }
 
 impl UploadSchedule {
-    /// Returns a schedule that starts now if half of the time for the way to the server has passed since
+    /// Returns a schedule that starts now if half of the margin for the way to the server has passed since
     /// `start`, as after a suspension.
     pub fn restart_if_late(self) -> Self {
-        let is_late = self.start.elapsed() > self.release_delay / 2;
+        let is_late = self.start.elapsed() > self.release_wait / 2;
         Self { start: if is_late { Instant::now() } else { self.start }, ..self }
     }
 
     fn get_release_time(&self) -> Instant {
-        self.start + self.release_delay
+        self.start + self.excess + self.release_wait
     }
 
     fn get_close_time(&self) -> Instant {
@@ -80,8 +84,13 @@ impl Operation {
         self.connect("a fresh checkpoint", self.start_stopwatch()).await
     }
 
-    /// Returns the schedule of an upload at `start`, with all its parts shortened to fit `max_duration`
-    /// and `deadline`.
+    /// Returns what the measured link adds to the round trip of a fast one.
+    pub fn get_excess_round_trip(&self) -> Duration {
+        self.read_conditions().excess
+    }
+
+    /// Returns the schedule of an upload at `start`. It takes [`Self::get_excess_round_trip`], and waits that
+    /// are shortened to fit `max_duration` and `deadline`.
     pub fn schedule_upload(
         &self,
         terms: &FreshTerms,
@@ -89,17 +98,18 @@ impl Operation {
         max_duration: Duration,
         deadline: Instant,
     ) -> UploadSchedule {
-        let from_ms = |duration_ms: u16| Duration::from_millis(duration_ms.into());
-        let (call_duration, link_margin) = (terms.call_duration, self.get_link_margin());
-        let durations = [
-            (RELEASE_MARGIN + call_duration + link_margin).min(from_ms(MAX_RELEASE_DELAY_MS)),
-            (HOLD_FACTOR * call_duration).clamp(MIN_HOLD, from_ms(MAX_UPLOAD_HOLD_MS)),
-            ANSWER_MARGIN + call_duration / 2 + link_margin,
+        let (call_duration, excess) = (terms.call_duration, self.get_excess_round_trip());
+        let block_time = call_duration.saturating_sub(excess);
+        let max_hold = Duration::from_millis(MAX_UPLOAD_HOLD_MS.into());
+        let waits = [
+            (RELEASE_MARGIN + block_time + excess / 2).min(MAX_RELEASE_WAIT),
+            (HOLD_FACTOR * block_time).clamp(MIN_HOLD, max_hold),
+            ANSWER_MARGIN + call_duration / 2,
         ];
-        let max_duration = max_duration.min(deadline - start);
-        let scale = max_duration.div_duration_f64(durations.iter().sum()).min(1.0);
-        let [release_delay, hold, answer_time] = durations.map(|it| it.mul_f64(scale));
-        UploadSchedule { start, release_delay, hold, answer_time, deadline }
+        let max_duration = max_duration.min(deadline - (start + excess));
+        let scale = max_duration.div_duration_f64(waits.iter().sum()).min(1.0);
+        let [release_wait, hold, answer_time] = waits.map(|it| it.mul_f64(scale));
+        UploadSchedule { start, excess, release_wait, hold, answer_time, deadline }
     }
 
     /// Returns the slots that an upload with `schedule` can take, up to those of the longest note.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Acceptance, EnvelopeSubmission};
 
 /// A server waits this long at most for [`PaddedUpload::release_ms`].
-pub const MAX_RELEASE_DELAY_MS: u16 = 6000;
+pub const MAX_RELEASE_DELAY_MS: u16 = 12_000;
 /// The largest [`PaddedUpload::hold_ms`].
 pub const MAX_UPLOAD_HOLD_MS: u16 = 8000;
 

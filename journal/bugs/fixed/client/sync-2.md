@@ -24,5 +24,5 @@ A payload can have as many waiters as the server has waiting nonces, 4,096. Ever
 The server verified a note's proofs for each copy, and nothing for padding. That is [sync-5](../server/sync-5.md).
 
 Its filter left two differences, which a model's review listed. A copy was decoded before it was rejected, and a note has more to decode. And a relay that filled the filter could get a copy through, whose proofs were verified again.
-The gateway now rejects a copy by its size and key, before it decodes it. An upload also [expires](../../../decisions/scheduled-upload.md) within 6 s, after which a copy is dropped unread. Neither has a cost.
+The gateway now rejects a copy by its size and key, before it decodes it. An upload also [expires](../../../decisions/scheduled-upload.md) within seconds, after which a copy is dropped unread. Neither has a cost.
 `held_upload_enters_a_block_at_its_own_time_or_never` tests the expiry, and `copy_of_an_upload_is_rejected_before_it_is_decoded` the gateway. No time was measured.
