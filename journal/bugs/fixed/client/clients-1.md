@@ -13,6 +13,6 @@
 
 **Cost.** A direct send between an adoption and its first check gets a mailbox of its own.
 
-**Wrong guesses.** Requiring a cursor failed an existing test under a clock that was wrong by a period, because that first read leaves none. Lowering the period in `open_request` looked sufficient. It leaves the stored profiles wrong, and a download that is running would still count as a check.
+**Wrong guesses.** The first workloads of the two simulation tests passed without the fixes: no long note crossed the end, and a step of the clocks deleted no period. Requiring a cursor failed an existing test under a clock that was wrong by a period, because that first read leaves none. Lowering the period in `open_request` looked sufficient. It leaves the stored profiles wrong, and a download that is running would still count as a check.
 
 **Tests.** `reply_in_the_period_before_that_of_the_adopted_request_is_read` and `stored_subscription_that_skipped_a_period_reads_it_or_warns`. `every_message_of_a_period_end_is_listed_or_warned_of` runs real clients and replicas through seeded period ends.

@@ -6,11 +6,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     long_notes::create_text,
-    outages::{HOUR_MS, SLOT_MS, advance_time, create_setup, finish_batches, run_outage},
+    outages::{SLOT_MS, advance_time, create_setup, finish_batches, run_outage},
     *,
 };
 
-const DAY_MS: u64 = 24 * HOUR_MS;
 const SEED_COUNT: u64 = 3;
 
 /// A profile, and the accepted notes that are addressed to it.
@@ -75,25 +74,22 @@ async fn finish_slot(cluster: &mut Cluster) {
     cluster.get_send_terms().await;
 }
 
-async fn skip_days(cluster: &mut Cluster, day_count: u64) {
-    advance_time(cluster, cluster.get_true_time_ms() - START_MS + day_count * DAY_MS).await;
-}
-
-/// Three sources write and sync in the last slots of a period, and the reporter answers at once.
+/// Three sources write and sync in the last slots of a period, and the reporter answers at once. The first
+/// note of each is long, and ends in the next period.
 async fn run_period_end(cluster: &mut Cluster, rng: &mut StdRng) {
     let mut reporter = Party::new(create_recipient(cluster).await);
     let mut sources = [(); 3].map(|()| Party::new(cluster.create_user()));
-    advance_time(cluster, DEFAULT_PERIOD_MS - rng.random_range(4..=5) * SLOT_MS + 60_000).await;
+    advance_time(cluster, DEFAULT_PERIOD_MS - rng.random_range(3..=4) * SLOT_MS + 60_000).await;
     cluster.get_send_terms().await;
-    for slot_index in 0..9 {
+    for slot_index in 0..7 {
         for (index, source) in sources.iter().enumerate() {
-            for step in 0..if slot_index < 3 { 4 } else { 0 } {
+            for step in 0..if slot_index < 2 { 4 } else { 0 } {
                 let is_first = source.user.get_profile().list_outbox().unwrap().is_empty();
-                if rng.random_bool(if is_first { 0.25 } else { 0.7 }) {
+                if rng.random_bool(if is_first { 0.2 } else { 0.6 }) {
                     source.read(cluster, true).await;
                     continue;
                 }
-                let text = create_text(if is_first { rng.random_range(700..1500) } else { 10 });
+                let text = create_text(if is_first { rng.random_range(1100..1500) } else { 10 });
                 let draft = create_draft(&format!("{index}:{slot_index}:{step} {text:.1400}"));
                 reporter.expected_notes.push(send_accepted(cluster, &source.user, draft).await);
             }
@@ -101,7 +97,7 @@ async fn run_period_end(cluster: &mut Cluster, rng: &mut StdRng) {
         finish_slot(cluster).await;
         let is_request = |it: &Message| matches!(it.kind, MessageKind::Request { .. });
         let messages = reporter.read(cluster, rng.random()).await.messages;
-        for request in messages.into_iter().filter(is_request).filter(|_| slot_index < 8) {
+        for request in messages.into_iter().filter(is_request).filter(|_| slot_index < 6) {
             let recipient = Recipient::SenderOf { request_id: request.id };
             let draft = Draft::new(recipient, format!("Re {:.6}", request.note));
             let source = &mut sources[request.note[..1].parse::<usize>().unwrap()];
@@ -109,10 +105,8 @@ async fn run_period_end(cluster: &mut Cluster, rng: &mut StdRng) {
         }
     }
     reporter.check_notes(cluster).await;
-    // The last source returns after the deletion of the first period.
     for source in &sources {
         source.check_notes(cluster).await;
-        skip_days(cluster, 16).await;
     }
 }
 
@@ -126,30 +120,36 @@ fn every_message_of_a_period_end_is_listed_or_warned_of() {
     }
 }
 
-/// journal/bugs/fixed/client/history-106.md
+/// journal/bugs/fixed/client/history-106.md. A step of the clocks uses up no retention, so the periods are short.
 #[test]
 fn every_request_of_an_extended_period_is_listed_or_warned_of() {
+    const PERIOD_MS: u64 = 30_000;
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
         let mut rng = StdRng::seed_from_u64(seed);
-        Setup { seed, ..create_setup() }.run(async |cluster| {
-            cluster.get_send_terms().await;
-            advance_time(cluster, DEFAULT_PERIOD_MS - rng.random_range(2..200) * SLOT_MS).await;
+        Setup { seed, period_ms: PERIOD_MS, ..Setup::for_mixing(4) }.run(async |cluster| {
             cluster.get_send_terms().await;
             let sender = cluster.create_user();
             let expected_note = send_accepted(cluster, &sender, create_draft("tip")).await;
-            run_outage(cluster, rng.random_range(35..200) * DAY_MS).await;
+            run_outage(cluster, rng.random_range(3 * PERIOD_MS..8 * PERIOD_MS)).await;
             finish_batches(cluster).await;
             let mut devices = Vec::new();
             for _ in 0..3 {
                 let user = create_recipient(cluster).await;
                 devices.push(Party { user, expected_notes: vec![expected_note.clone()] });
             }
-            // The period stays for 30 days after its last batch.
             for device in &devices {
                 device.check_notes(cluster).await;
-                skip_days(cluster, rng.random_range(16..30)).await;
+                cluster.run_for(rng.random_range(PERIOD_MS * 2 / 3..PERIOD_MS)).await;
             }
+            let has_note = |device: &Party| {
+                let messages = device.user.get_profile().list_messages().unwrap();
+                messages.iter().any(|it| it.note == "tip")
+            };
+            assert!(
+                has_note(&devices[0]) && !has_note(&devices[2]),
+                "no fetch followed the deletion"
+            );
         });
     }
 }
