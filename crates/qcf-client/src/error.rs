@@ -59,7 +59,7 @@ pub enum InputError {
     NotRegistered,
     #[error("the profile's registration has run out; register the address again")]
     RegistrationExpired,
-    #[error("another device of the address has revoked this one; register the address again")]
+    #[error("the keys of this device are revoked; register the address again")]
     DeviceRevoked,
     #[error("the profile is registered to another address; use one profile for each address")]
     OtherAddress,

@@ -207,6 +207,11 @@ pub fn describe_exposure(device: &Device) -> Option<String> {
     })
 }
 
+/// Returns whether [`REVOCATION_RESULT_TEXT`] is true of `devices`, whose first is this one.
+pub fn is_only_device(devices: &[Device]) -> bool {
+    devices.iter().enumerate().all(|(index, device)| device.is_revoked == (index > 0))
+}
+
 fn describe_revoked_keys(may_be_revoker: bool) -> &'static str {
     if may_be_revoker { POSSIBLE_REVOKER_TEXT } else { REVOKED_DEVICE_TEXT }
 }

@@ -249,6 +249,10 @@ impl Transaction<'_> {
         self.put(&OwnClaim(compute_device_id(claim)))
     }
 
+    pub(crate) fn remove_own_claim(&self, claim: &Claim) -> StorageResult<()> {
+        self.delete::<OwnClaim>(&compute_device_id(claim)).map(drop)
+    }
+
     pub(crate) fn is_own_claim(&self, claim: &Claim) -> StorageResult<bool> {
         let earlier_key = self.get::<EarlierDeviceKey>(&claim.device_key)?;
         let has_own_key = earlier_key.is_some_and(|it| claim.time_s <= it.max_time_s)

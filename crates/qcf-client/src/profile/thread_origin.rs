@@ -17,7 +17,8 @@ pub(super) struct ThreadOrigin {
     /// That of the key that opened the first request, which format version 5 did not store.
     pub generation: Option<Generation>,
     /// Present once the user has deleted a named request, and with it the address whose revocations count.
-    /// Its sender was not revoked after this many revocations, so any further one may be hers.
+    /// Its sender was not revoked after this many revocations, so any further one may be hers. It is 0 for a
+    /// request of format version 5 whose device may be revoked.
     pub verified_revocation_count: Option<u32>,
 }
 

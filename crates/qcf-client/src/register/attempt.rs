@@ -249,7 +249,7 @@ impl Attempt {
             }
             self.write_rows(transaction).map(|()| self)
         };
-        profile.run_blocking(|profile| profile.write(swap_rows)).await
+        Self::replace_rows(profile, swap_rows).await
     }
 
     /// Returns the resumable attempt for `address`, or one for another address that holds a proof.
@@ -339,11 +339,39 @@ impl Attempt {
                 .is_some_and(|it| it.claim != claim && it.claim.address == claim.address);
             if is_replaced { Ok(()) } else { Self::delete_rows(transaction) }
         };
-        profile.run_blocking(|profile| profile.write(delete_rows)).await
+        Self::replace_rows(profile, delete_rows).await
     }
 
     pub async fn delete(profile: &Profile) -> Result<(), ProfileError> {
-        profile.run_blocking(move |profile| profile.write(Self::delete_rows)).await
+        Self::replace_rows(profile, Self::delete_rows).await
+    }
+
+    /// Runs `replace` in a transaction. A claim that it drops before this profile has begun its notice is no
+    /// longer the profile's own, since only a copy of the profile can still post one.
+    async fn replace_rows<T: Send + 'static>(
+        profile: &Profile,
+        replace: impl FnOnce(&Transaction) -> StorageResult<T> + Send + 'static,
+    ) -> Result<T, ProfileError> {
+        let write = |transaction: &Transaction| {
+            // A damaged attempt can still be discarded.
+            let mut claims = transaction.list_unfinished_claims().unwrap_or_default();
+            if let Ok(Some(it)) = Self::read_rows(transaction)
+                && (it.notice.is_some() || it.pending_notice.is_some())
+            {
+                claims.retain(|claim| *claim != it.claim);
+            }
+            let result = replace(transaction)?;
+            let mut kept = transaction.list_unfinished_claims()?;
+            kept.extend(
+                transaction.get::<Identity>(&())?.map(|it| it.certificate.get_claim(&it.address)),
+            );
+            claims
+                .iter()
+                .filter(|it| !kept.contains(it))
+                .try_for_each(|it| transaction.remove_own_claim(it))?;
+            Ok(result)
+        };
+        profile.run_blocking(|profile| profile.write(write)).await
     }
 
     fn delete_rows(transaction: &Transaction) -> StorageResult<()> {

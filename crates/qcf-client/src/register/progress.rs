@@ -30,6 +30,9 @@ pub struct Progress {
     /// In [`RegisterError::CodesMissing`](super::RegisterError::CodesMissing), why the source could not
     /// read every message.
     pub source_failure: Option<String>,
+    /// In [`RegisterError::CodesMissing`](super::RegisterError::CodesMissing), whether a revocation by this
+    /// profile has applied without yielding its keys, which has ended its codes.
+    pub follows_interrupted_revocation: bool,
     /// Servers that have not answered for a timeout, which is 12 s, while no quorum is left without them.
     /// The pointer keeps the error that holds a `Progress` small.
     pub awaited_servers: Arc<Vec<ServerIndex>>,
@@ -61,6 +64,10 @@ impl Progress {
         }
         if *challenged_count > 0 {
             text += &format!("; {challenged_count} servers have just been asked to mail a code");
+        }
+        if self.follows_interrupted_revocation {
+            text += "; the interrupted revocation has cut off the other devices and used up its codes, so \
+                this device needs the new ones to read requests";
         }
         if let Some(cause) = &self.source_failure {
             text += &format!("; some mail could not be read: {cause}");

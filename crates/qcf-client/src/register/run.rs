@@ -33,6 +33,7 @@ use super::{
 use crate::{
     Profile, ProfileError,
     core::{FreshCheckpoint, MAX_CALL_DURATION, Operation, TimeoutError},
+    profile::{Identity, Transaction},
 };
 
 /// A session ends early only if the epoch changes or the notice expires.
@@ -163,24 +164,38 @@ async fn run_attempt(
     };
     match tokio::try_join!(register, save_changes)? {
         (Err(RegisterError::CodesMissing(_)), false) => Err(RegisterError::Replaced),
-        (Err(RegisterError::Superseded), _) if is_revoked_by_own_call(profile, &state).await? => {
+        (Err(RegisterError::Superseded), _)
+            if find_own_revocation(profile, &state).await?.is_some() =>
+        {
             Err(RegisterError::Replaced)
+        }
+        (Err(RegisterError::CodesMissing(mut progress)), true) => {
+            progress.follows_interrupted_revocation =
+                find_own_revocation(profile, &state).await?.is_some_and(|has_keys| !has_keys);
+            Err(RegisterError::CodesMissing(progress))
         }
         (result, _) => Ok((result?, claim)),
     }
 }
 
-/// Returns whether another call on `profile` has introduced the current generation of the address.
-async fn is_revoked_by_own_call(
+/// If another call on `profile` has introduced the current generation of the address, returns whether the
+/// profile has its keys.
+async fn find_own_revocation(
     profile: Option<&Profile>,
     state: &watch::Sender<State>,
-) -> Result<bool, ProfileError> {
+) -> Result<Option<bool>, ProfileError> {
     let generation = {
         let State { revocations, fresh, attempt, .. } = &*state.borrow();
         revocations.get_generation(fresh.get_network(), &attempt.claim.address)
     };
-    let Some((profile, generation)) = profile.zip(generation) else { return Ok(false) };
-    profile.run_blocking(move |it| it.read(|it| it.is_own_generation(generation))).await
+    let Some((profile, generation)) = profile.zip(generation) else { return Ok(None) };
+    let read = move |transaction: &Transaction| {
+        let identity = transaction.get::<Identity>(&())?;
+        let has_keys =
+            identity.is_some_and(|it| it.certificate.get_key_generation() == Some(generation));
+        Ok(transaction.is_own_generation(generation)?.then_some(has_keys))
+    };
+    profile.run_blocking(move |it| it.read(read)).await
 }
 
 /// Gets a fresh checkpoint and creates an attempt at its time.

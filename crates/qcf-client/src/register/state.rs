@@ -257,6 +257,7 @@ impl State {
                 .get_email_refusal()
                 .filter(|reason| *reason != ProofError::MissingAttestation),
             source_failure: None,
+            follows_interrupted_revocation: false,
             awaited_servers: Arc::default(),
         }
     }

@@ -197,3 +197,23 @@ async fn entry_that_ended_unseen_leaves_no_earlier_thread_verified() {
         messages.iter().filter(|it| it.is_unverified_follow_up).map(|it| it.note.as_str());
     assert_eq!(Vec::from_iter(unverified), ["earlier"]);
 }
+
+/// journal/bugs/fixed/revocation/desk-201.md
+#[tokio::test(start_paused = true)]
+async fn upgrade_verifies_no_follow_up_of_a_named_request_that_may_precede_the_block_of_its_sender()
+{
+    for (delay_ms, is_verified) in [(DAY_MS / 2, false), (2 * DAY_MS, true)] {
+        let Pair { simulation, ada, bob } = Pair::new();
+        store_revocation(&simulation, &bob, &get_ada());
+        simulation.advance_time(delay_ms);
+        let id = ada.send_named(&get_bob(), &create_note("it is me")).await.unwrap().id.unwrap();
+        // Without the summary the list is not used, so the request is stored without a generation.
+        bob.get_profile().write(|it| it.delete::<SummaryVersion5>(&())).unwrap();
+        bob.fetch_fresh().await;
+        let reply = exchange_note(&bob, &id, "who?", &ada).await;
+        exchange_note(&ada, &reply.id, "more", &bob).await;
+        bob.get_profile().write(|it| it.put(&SummaryVersion5(1, None))).unwrap();
+        let messages = upgrade_from_version_5(&bob).get_profile().list_messages().unwrap();
+        assert_eq!((messages[1].is_follow_up, &messages[0].revoked_sender), (is_verified, &None));
+    }
+}

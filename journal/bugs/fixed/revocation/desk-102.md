@@ -6,6 +6,8 @@
 
 **Fix.** A revoking call stores the generation that it will introduce before any server hears of it. `Completeness::is_revoked_by_this_profile` says whether the current one is among those, and the message then says to finish the revocation. A concurrent call on that profile ends as replaced, and no longer blames another device.
 
+The error of a named send no longer says who has revoked the device (desk-204).
+
 **Wrong guess.** Comparing with the unfinished attempt fails once that is cancelled or restarted, which is the usual way on after [revoke-resume-1](revoke-resume-1.md).
 
 **Cost.** One row of 8 bytes for each revoking call. `key_status` stays `revoked`, because the profile does read nothing meanwhile.

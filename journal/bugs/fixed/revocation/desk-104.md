@@ -8,4 +8,6 @@
 
 **Rejected.** A stale result without the list would report a checkpoint by which no device was judged. So a read still fails if no server gives the list in time.
 
+**Wrong guess.** The first test read a mailbox with cover, whose page brought the list, and so passed without the fix. It now asserts that no record is downloaded.
+
 **Test.** `a_fetch_of_an_empty_mailbox_with_a_time_budget_is_stale_in_an_outage_after_a_revocation` in the server's simulation.

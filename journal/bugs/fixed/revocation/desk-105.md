@@ -12,11 +12,11 @@
 | **Apply each new list to the stored requests, in the transaction that stores it** | Chosen |
 
 **Fix.** `profile/revoked_senders.rs` turns `sender` into `revoked_sender` in the inbox and in waiting parts, and a commit applies the current list to what it stores. A follow-up's verdict now reads only that field.
-A fetch's listener and a watch get a named request or a follow-up only when its download has ended, since they cannot take back what they have shown. The upgrade of a profile applies its list to the requests that are clearly older than an entry.
+A fetch's listener and a watch get a named request or a follow-up only when its download has ended, since they cannot take back what they have shown. The upgrade of a profile applies its list to the requests that are older than an entry.
 
 This also ends half of revoke-named-1: a thief's request that was fetched before the revocation loses its sender too.
 
-**Cost.** So does the owner's own, since nothing tells the two apart. Each growth of the list reads the inbox's requests once. A request that format 5 stored, and that was sent less than a slot before the revoking claim or after it, keeps its sender.
+**Cost.** So does the owner's own, since nothing tells the two apart. Each growth of the list reads the inbox's requests once. The requests of format 5 can be judged [only by their time](desk-201.md).
 
 **Wrong guess.** Correcting the stored message seemed enough. A watch commits a page after one second, and had printed it before the hedged read reached a fresh checkpoint.
 

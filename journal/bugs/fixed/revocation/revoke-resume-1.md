@@ -8,6 +8,6 @@
 
 **Rejected.** Looking for later notices and revoking again only if there is one misses [a copy of the profile](desk-106.md), which posts none.
 
-**Cost.** A call that stops in the seconds between its block and its keys costs new codes or a new email, and a second entry. The proof cannot be used again, or a copy could use it too.
+**Cost.** A call that stops in the seconds between its block and its keys costs new codes or a new email, and a second entry. The proof cannot be used again, or a copy could use it too. So the earlier promise that a repeated command continues with its codes holds only up to the block (desk-205). The error of missing codes says why.
 
 **Test.** `a_repeated_revocation_cuts_off_a_device_that_registered_after_the_interruption` in the server's simulation.

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::work::Work;
 use qcf_protocol::{
+    Address,
     constants::MAX_SLOT_S,
     mixing::{SealingSecret, WorkBeacon},
-    registration::{Claim, MAX_TIME_LEAD_S},
+    registration::{CLAIM_LIFETIME_S, Claim},
 };
 
 use crate::profile::{
-    Device, Entry, Identity, ProfileErrorKind, StorageResult, Transaction,
+    Device, Entry, Identity, InboxEntry, ProfileErrorKind, StorageResult, Transaction,
     credential::{EarlierDeviceKey, OwnDevice},
     devices::compute_device_id,
     message_store::SummaryKind,
@@ -80,11 +81,21 @@ fn revoke_earlier_senders(transaction: &Transaction) -> StorageResult<()> {
     let Some(network_id) = transaction.get_network_id()?.filter(|_| list.get_count() > 0) else {
         return Ok(());
     };
-    transaction.revoke_senders(|entry, sender| {
-        let margin_s = u64::from(MAX_SLOT_S + MAX_TIME_LEAD_S);
-        let sent_s = entry.message.time_ms.map_or(0, |time_ms| time_ms / 1000 + margin_s);
+    let precedes = |entry: &InboxEntry, sender: &Address, margin_s: u32| {
         let generation = list.get_generation_by_network_id(&network_id, sender);
-        generation.is_some_and(|it| sent_s < it.time_s.into())
+        generation.is_some_and(|it| {
+            entry.message.time_ms < Some((u64::from(it.time_s) + u64::from(margin_s)) * 1000)
+        })
+    };
+    transaction.revoke_senders(|entry, sender| precedes(entry, sender, 0))?;
+    // The block follows its claim by up to a day, so these may be from a revoked device or from a later one.
+    let summaries = transaction.select_summaries(|it| it.kind == SummaryKind::Request)?;
+    let uncertain_tags = transaction.scan_entries(&summaries, |summary, entry| {
+        precedes(&entry, entry.message.get_sender()?, CLAIM_LIFETIME_S + MAX_SLOT_S)
+            .then_some(summary.thread_tag)
+    })?;
+    uncertain_tags.into_iter().try_for_each(|tag| {
+        transaction.put(&ThreadOrigin { tag, generation: None, verified_revocation_count: Some(0) })
     })
 }
 
@@ -117,11 +128,8 @@ fn add_thread_generations(transaction: &Transaction) -> StorageResult<()> {
     })?;
     for (tag, entry) in requests {
         if !transaction.claims_thread(&entry)? {
-            transaction.put(&ThreadOrigin {
-                tag,
-                generation: Some(generation),
-                verified_revocation_count: None,
-            })?;
+            let origin = transaction.get_thread_origin(tag)?;
+            transaction.put(&ThreadOrigin { generation: Some(generation), ..origin })?;
         }
     }
     Ok(())

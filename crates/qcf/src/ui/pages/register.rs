@@ -18,6 +18,7 @@ use crate::describe_send::PROOF_EMAIL_WARNING;
 use crate::{
     describe::{
         REVOCATION_RESULT_TEXT, describe_key_status, describe_revoking_device, format_time,
+        is_only_device,
     },
     ui::{
         form::{PostedForm, TRUNCATION_WARNING},
@@ -171,7 +172,7 @@ async fn render_status(app: &AppState, status: Option<&Status>) -> Result<Markup
     let read_devices = app.use_profile(|it| Ok((it.get_completeness()?, it.list_devices()?)));
     let (mut completeness, devices) = read_devices.await?;
     app.polling.expire_checks(&mut completeness);
-    let is_only_device = devices.iter().enumerate().all(|(index, it)| it.is_revoked == (index > 0));
+    let is_only_device = is_only_device(&devices);
     let devices = render_devices(&devices, &completeness);
     // `render_start` shows the key status itself, and every page warns of a revoking device.
     let key_warning = html! {

@@ -177,7 +177,7 @@ fn create_revocation(cluster: &Cluster, address: &Address, signer_count: usize) 
     let claim = Claim {
         address: address.clone(),
         device_key: SigningKey::from_bytes(&[(list.get_count() + 1) as u8; 32]).get_public_key(),
-        time_s: to_seconds(cluster.get_time_ms()),
+        time_s: to_seconds(cluster.get_honest_tip().checkpoint.header.time_ms),
         scope: ClaimScope { extended_period: None, generation, is_revoking: true },
     };
     let certificate = certify_claim(cluster, &claim, signer_count);

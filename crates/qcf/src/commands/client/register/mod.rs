@@ -23,7 +23,7 @@ use super::{
     input::{ask_confirmation, is_interactive},
 };
 use crate::{
-    describe::{REVOCATION_RESULT_TEXT, describe_device_list, format_time},
+    describe::{REVOCATION_RESULT_TEXT, describe_device_list, format_time, is_only_device},
     outcome::{CommandError, CommandResult, Exit, Report, print_warning},
     progress::Progress,
     runtime::block_on,
@@ -113,7 +113,13 @@ pub fn run(arguments: Arguments) -> CommandResult {
         if let Err(error) = archive_result {
             print_warning(format!("{error}. {}", describe_device_list(&completeness)));
         }
-        Ok(create_report(&registered, &client.get_core().get_network(), options.revoke_others))
+        // Whoever reads the mail may have registered since the block, as while this process was suspended.
+        let has_revoked = options.revoke_others
+            && is_only_device(&profile.list_devices().map_err(convert_error)?);
+        if options.revoke_others && !has_revoked {
+            print_warning(LATER_DEVICE_WARNING);
+        }
+        Ok(create_report(&registered, &client.get_core().get_network(), has_revoked))
     })
 }
 
@@ -210,6 +216,8 @@ fn add_advice(error: Error) -> CommandError {
     CommandError::new(exit, anyhow!("{error}. {advice}"))
 }
 
+const LATER_DEVICE_WARNING: &str = "Another device has registered since the revocation, and reads your \
+    requests. Unless it is yours or a colleague's, secure your mail and run this command again.";
 const REFUSAL_ADVICE: &str = "This command still waits for one. For the challenge proof, stop it and \
     run it with --paste.";
 const CHALLENGE_ADVICE: &str =

@@ -135,18 +135,22 @@ fn a_renewal_asks_for_the_revocations_that_a_first_registration_does() {
 #[test]
 fn a_fetch_of_an_empty_mailbox_with_a_time_budget_is_stale_in_an_outage_after_a_revocation() {
     Setup::for_mixing(4).run(async |cluster| {
-        let source = cluster.create_user();
+        let (reader, _) = register_device(cluster).await;
+        // The period with its notice is then closed, and the next has no record.
+        skip_time(cluster, DEFAULT_PERIOD_MS * 3 / 2).await;
         cluster.get_send_terms().await;
-        expect_receipt(&send_note(cluster, &source, "tip").await);
+        cluster.fetch_inbox(&reader).await;
         add_revocations(cluster, 16).await;
         cluster.run_for(2000).await;
         for server in 0..2 {
             cluster.crash_server(server).await;
         }
-        let options = FetchOptions::default().with_time_budget(Duration::from_secs(5));
-        let report = cluster.run_client(TIMEOUT_MS, source.fetch(&options)).await.unwrap();
+        let options = FetchOptions::default()
+            .with_time_budget(Duration::from_secs(5))
+            .with_progress(|it| assert_eq!(it.downloaded_count, 0));
+        let report = cluster.run_client(TIMEOUT_MS, reader.fetch(&options)).await.unwrap();
         assert_eq!(
-            (report.freshness, source.get_core().get_revocations().get_count()),
+            (report.freshness, reader.get_core().get_revocations().get_count()),
             (Freshness::Stale, 16)
         );
     });

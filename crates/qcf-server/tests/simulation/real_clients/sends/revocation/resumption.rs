@@ -61,6 +61,8 @@ fn a_copy_of_a_profile_that_was_interrupted_at_any_step_gets_no_keys_of_the_revo
             if index < 2 {
                 resume_without_mail(cluster, &owner, create_revoking_options()).await.unwrap();
             } else {
+                let result = resume_without_mail(cluster, &owner, create_revoking_options()).await;
+                assert!(result.err().unwrap().to_string().contains("used up its codes"));
                 revoke_others(cluster, &owner).await;
             }
             for (thief, options) in
@@ -103,5 +105,23 @@ fn a_server_that_is_first_asked_after_the_block_replaces_one_that_withholds_its_
         let owner = cluster.create_intercepted_user(Arc::new(LateToken::default()));
         revoke_others(cluster, &owner).await;
         assert_eq!(get_revocations(cluster).get_count(), 1);
+    });
+}
+
+/// journal/bugs/fixed/revocation/desk-202.md
+#[test]
+fn a_discarded_registration_that_a_copy_of_the_profile_finishes_is_foreign() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let link = LostRequests::new(REVOCATION_STEPS[0]);
+        let owner = cluster.create_intercepted_user(link.clone());
+        let register = start_registration(cluster, &owner, RegisterOptions::default());
+        assert!(cluster.run_client(TIMEOUT_MS, register).await.is_err());
+        let (thief, owner) = (copy_profile(cluster, &owner), cluster.restart_user(owner));
+        let options = RegisterOptions { restart: true, ..RegisterOptions::default() };
+        let register = start_registration(cluster, &owner, options);
+        cluster.run_client(TIMEOUT_MS, register).await.unwrap();
+        resume_without_mail(cluster, &thief, RegisterOptions::default()).await.unwrap();
+        cluster.fetch_inbox(&owner).await;
+        assert_eq!(owner.get_profile().list_foreign_registrations().unwrap().len(), 1);
     });
 }
