@@ -7,10 +7,12 @@ use qcf_consensus::Channel;
 use qcf_protocol::{codec::encode, mixing::Transaction};
 use qcf_server::replica::{
     list_hop_order,
-    messages::{PendingMessage, decode_message},
+    messages::{PendingMessage, ProposalMessage, QueryResponse, RecoveryMessage, decode_message},
 };
 use qcf_testing::{
-    byzantine::mixing::{FaultyResponder, ResponseFault, SlowHolderAttack},
+    byzantine::mixing::{
+        BatchStep, FaultyResponder, ResponseFault, SlowHolderAttack, decode_recovery_message,
+    },
     cluster::{Cluster, Setup},
     limits::MAX_STALL_MS,
     network::Message,
@@ -95,6 +97,37 @@ fn a_slice_whose_first_copies_are_lost_is_gossiped_again_and_fails_no_view() {
         cluster.wait_for_deliveries(10_000).await;
         assert_eq!(copy_counts.lock().values().max(), Some(&3));
         assert_eq!(count_failed_views(cluster), failed_count);
+    });
+}
+
+/// It stands for faulty servers that announce a slice which too few honest voters hold.
+#[test]
+fn leaders_omit_a_slice_after_late_views() {
+    create_setup(4, 1).run(async |cluster| {
+        start_batches(cluster, 1).await;
+        let is_shuffled =
+            |it: &Cluster| BatchStep::find_committed(it).is_some_and(|it| it.is_decryption);
+        cluster.wait_until("the batch is shuffled", 30_000, is_shuffled).await;
+        cluster.peers.lock().conditions.filter = Some(Box::new(|message| {
+            let is_lost = match message.channel {
+                Channel::Proposals => matches!(
+                    decode_message(&message.bytes),
+                    Some(ProposalMessage::Compact(block)) if !block.transactions.is_empty()
+                ),
+                _ => matches!(
+                    decode_recovery_message(&message),
+                    Some(RecoveryMessage::Response(_, Some(QueryResponse::Blocks(_))))
+                ),
+            };
+            (!is_lost).then_some(message)
+        }));
+        let start_ms = cluster.get_time_ms();
+        cluster.run_for(20_000).await;
+        assert!(is_shuffled(cluster), "a block holds the slice");
+        let gap_ms = cluster.get_longest_gap_ms(&cluster.servers[0].commit_times_ms, start_ms);
+        assert!(gap_ms <= MAX_STALL_MS, "no block was committed for {gap_ms} ms");
+        cluster.peers.lock().conditions.filter = None;
+        cluster.wait_for_deliveries(10_000).await;
     });
 }
 
