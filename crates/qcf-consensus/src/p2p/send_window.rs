@@ -33,6 +33,7 @@ pub struct SendWindow {
     /// The lowest maximum that `round_trips` has had. The lowest single one would take jitter for a queue.
     base_round_trip: Duration,
     late_run: Option<LateRun>,
+    has_shrunk: bool,
 }
 
 /// Late acknowledgements in a row.
@@ -60,6 +61,7 @@ impl Default for SendWindow {
             round_trips: VecDeque::new(),
             base_round_trip: Duration::MAX,
             late_run: None,
+            has_shrunk: false,
         }
     }
 }
@@ -110,7 +112,9 @@ impl SendWindow {
         if queue_delay > MAX_QUEUE_DELAY {
             return self.record_late_fragment(fragment, now);
         }
-        let quarter_count = if queue_delay > MAX_QUEUE_DELAY / 4 { 5 } else { 8 };
+        // A busy host adds a little to every round trip, which must not slow the first growth.
+        let is_near_limit = self.has_shrunk && queue_delay > MAX_QUEUE_DELAY / 4;
+        let quarter_count = if is_near_limit { 5 } else { 8 };
         let size = fragment.unacknowledged_size.min(fragment.window_size) * quarter_count / 4;
         self.own_size = self.own_size.max(size);
         self.shared_size = self.shared_size.max(size * fragment.connection_count);
@@ -136,6 +140,7 @@ impl SendWindow {
             let size = (fragment.window_size as f64 * factor) as usize;
             self.own_size = self.own_size.min(size);
             self.shared_size = self.shared_size.min(size * fragment.connection_count);
+            self.has_shrunk = true;
         }
         self.late_run = None;
     }
@@ -220,6 +225,14 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_new_connection_of_a_busy_host_sends_a_megabyte_in_a_second() {
+        let mut link = Link::new(1, 1000.0, 100);
+        link.windows[0].0.base_round_trip = Duration::from_millis(75);
+        let (_, usage) = link.run_for(1);
+        assert!(usage * 125.0 > 1.0, "{:.2} MB", usage * 125.0);
     }
 
     #[test]
