@@ -112,7 +112,6 @@ impl ChangeFile {
         check_handover_capacity(parameters, current, members)?;
         if let Some(descriptors) = &self.proposal.descriptors {
             self.verify_members(descriptors, roster)?;
-            self.proposal.check_roster_size(roster).map_err(qcf_protocol::VerifyError::from)?;
             // Only a roster that does not grow may keep parameters that exceed the limit.
             let is_larger = descriptors.len() > roster.members.len();
             check_handover_capacity(parameters, current.filter(|_| !is_larger), descriptors)?;

@@ -70,5 +70,5 @@ pub fn set_readiness(change: &mut Change, current: &Roster, mut statements: Read
             && subject.verify(current, next, index, readiness).is_ok()
     });
     change.readiness = statements;
-    check_coverage(&change.readiness, current, next).and(change.check_roster_rules(current)).is_ok()
+    check_coverage(&change.readiness, current, next).and(change.check_consent(current)).is_ok()
 }

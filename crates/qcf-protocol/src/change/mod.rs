@@ -19,7 +19,7 @@ use crate::{
     constants::{MAX_CHANGE_SIZE, MAX_SLOT_HISTORY_SIZE},
     error::{Field, require, require_equal},
     mixing::MixingError,
-    roster::{get_quorum, validate_descriptors},
+    roster::validate_descriptors,
 };
 
 /// An operator key signs [`Proposal::compute_digest`] under this label.
@@ -65,11 +65,6 @@ pub enum ChangeError {
         "{count} members of the current roster consent to the handover, and it needs {required}"
     )]
     TooFewConsenting { count: usize, required: usize },
-    #[error(
-        "{quorum} of {server_count} servers could derive every key, and {fault_limit} of the current ones may be \
-        faulty; remove the servers in several changes"
-    )]
-    RosterTooSmall { server_count: usize, quorum: usize, fault_limit: usize },
     #[error("a member was ready until {deadline_ms} ms, and the agreed time is {time_ms} ms")]
     ReadinessExpired { deadline_ms: u64, time_ms: u64 },
     #[error("the pending reshare expires at {expiry_ms} ms, and only a later proposal replaces it")]
@@ -181,17 +176,6 @@ impl Proposal {
         }
     }
 
-    /// Checks that the servers that may be faulty in `current` are no quorum of the next roster, which holds
-    /// shares of the master key even if the change never applies.
-    pub fn check_roster_size(&self, current: &Roster) -> Result<(), ChangeError> {
-        let server_count = self.descriptors.as_ref().map_or(current.members.len(), Vec::len);
-        let (quorum, fault_limit) = (get_quorum(server_count.max(1)), current.get_fault_limit());
-        if quorum <= fault_limit {
-            return Err(ChangeError::RosterTooSmall { server_count, quorum, fault_limit });
-        }
-        Ok(())
-    }
-
     /// Returns whether `period` would map addresses to other mailboxes than it does in `network`. Once the
     /// servers mix, a period keeps its [initial desks](crate::listing) whatever is listed.
     pub fn changes_layout(&self, network: &Network, period: u32) -> bool {
@@ -223,10 +207,9 @@ impl Change {
         deadlines.fold(self.proposal.expiry_ms.unwrap_or(0), u64::min)
     }
 
-    /// Checks the rules for a change of the roster that blocks have since header version 2. It verifies no
-    /// signature.
-    pub fn check_roster_rules(&self, current: &Roster) -> Result<(), ChangeError> {
-        self.proposal.check_roster_size(current)?;
+    /// Checks that a handover has the consent of `current`, which blocks require since header version 2. It
+    /// verifies no signature.
+    pub fn check_consent(&self, current: &Roster) -> Result<(), ChangeError> {
         self.handover.as_ref().map_or(Ok(()), |it| check_consent(&self.readiness, current, it))
     }
 

@@ -172,9 +172,6 @@ impl Ledger {
         transaction: &Transaction,
         find_position: impl Fn(&RecordKey, u32) -> Option<u64>,
     ) -> Result<ProofContext, Invalid> {
-        if let Transaction::Reshare(change) | Transaction::Handover(change) = transaction {
-            self.check_roster_rules(network, change)?;
-        }
         let reshares = self.get_reshares();
         match transaction {
             Transaction::Reshare(change) => {
@@ -187,7 +184,10 @@ impl Ledger {
                     .check_step(network, self.version, signed)
                     .map(ProofContext::Reshare);
             }
-            Transaction::Handover(change) => reshares.check_handover(change)?,
+            Transaction::Handover(change) => {
+                self.check_consent(network, change)?;
+                reshares.check_handover(change)?;
+            }
             Transaction::Statement(signed) if self.version > 1 => {
                 let is_legacy = matches!(signed.statement, Statement::SharesMissing { .. });
                 require(!is_legacy, MixingError::UndatedShareReport)?;
@@ -211,9 +211,9 @@ impl Ledger {
         Ok(context)
     }
 
-    fn check_roster_rules(&self, network: &Network, change: &Change) -> Result<(), Invalid> {
+    fn check_consent(&self, network: &Network, change: &Change) -> Result<(), Invalid> {
         if self.version > 1 {
-            change.check_roster_rules(&network.get_config().roster)?;
+            change.check_consent(&network.get_config().roster)?;
         }
         Ok(())
     }

@@ -209,7 +209,7 @@ impl ReplicaHandle {
             let is_valid = !change.is_legacy()
                 && change.check_time(&tip.network, tip.ledger.time_ms).is_ok()
                 && tip.ledger.get_reshares().check_handover(&change).is_ok()
-                && change.check_roster_rules(&tip.network.get_config().roster).is_ok()
+                && change.check_consent(&tip.network.get_config().roster).is_ok()
                 && change.verify(&tip.network).is_ok();
             if !is_valid {
                 return Err(Rejection::Invalid);

@@ -271,6 +271,23 @@ fn no_handover_follows_once_more_than_f_members_have_abandoned_a_finished_reshar
     }
 }
 
+/// Server 3 has keys of the first reshare and departs in the second, which needs its consent.
+#[test]
+fn a_departing_server_consents_although_it_holds_the_keys_of_a_replaced_reshare() {
+    Setup::for_mixing(4).run(async |cluster| {
+        cluster.get_send_terms().await;
+        start_reshare(cluster, vec![0, 1, 2, 3]).await;
+        let is_finished = |it: &Cluster| matches!(find_stage(it), Some(ReshareStage::Finished(_)));
+        cluster.wait_until("the reshare", 20_000, is_finished).await;
+        cluster.clients.change = None;
+        cluster.run_for(2000).await;
+        assert!(cluster.get_replica(3).unwrap().get_status().is_handover_pending);
+        cluster.crash_server(0).await;
+        start_reshare(cluster, vec![0, 1, 2, 4]).await;
+        wait_for_handover(cluster).await;
+    });
+}
+
 #[test]
 fn a_retry_replaces_a_reshare_whose_new_server_never_runs() {
     Setup { spare_count: 2, ..Setup::for_mixing(4) }.run(async |cluster| {

@@ -142,7 +142,8 @@ mod tests {
         let test = TestNetwork::new(4, 1, 1);
         let next = &test.network.get_config().roster;
         let mut current = next.clone();
-        current.members.pop();
+        let others = TestNetwork::new(4, 1, 2);
+        current.members[3] = others.network.get_config().roster.members[3].clone();
         let handover = Handover { roster: next.clone(), endorsements: Vec::new() };
         let mut collector = ReadinessCollector::new(Digest([1; 32]), current, &handover);
         let subject = collector.subject;
@@ -162,8 +163,9 @@ mod tests {
         collector.add_statements([(1, sign(1, ready_at(20))), (2, sign(2, copying))].into(), 20);
         assert_eq!(collector.get_complete_statements(), None);
         assert!(collector.to_string().contains("2 members of the current roster consent"));
-        collector.add_statements([(2, sign(2, ready_at(20)))].into(), 20);
-        assert!(collector.get_complete_statements().unwrap().into_keys().eq([0, 1, 2, 3]));
+        let consent = subject.sign(&others.servers[3].identity_key, ready_at(20));
+        collector.add_statements([(4 + 3, consent)].into(), 20);
+        assert!(collector.get_complete_statements().unwrap().into_keys().eq([0, 1, 3, 4 + 3]));
 
         collector.add_statements([(0, sign(0, ready_at(10)))].into(), 11 + MIN_REMAINING_MS);
         assert_eq!(collector.get_complete_statements(), None);

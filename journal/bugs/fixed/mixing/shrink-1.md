@@ -5,7 +5,7 @@
 **Cause.** The pending roster must hold its shares before the change applies, or faulty servers could leave accepted sends without a key. A sharing had the threshold f + 1 of its receivers.
 
 **Fix.** A reshare keeps the current roster's threshold if that is higher, and a slice takes as many shares as its key needs. The reshare finishes only with that threshold plus the new fault limit of holders, so the honest ones still suffice.
-The master key's pending sharing has the new quorum as its threshold, so a change is refused if that does not exceed the current fault limit. The same bound makes the required holders fit into the new roster.
+I also added a rule against rosters whose quorum is f or less, and removed it: a proposal already keeps a quorum of the current servers.
 
 | Rejected | Why |
 |---|---|
@@ -17,8 +17,6 @@ The master key's pending sharing has the new quorum as its threshold, so a chang
 
 The first review had rejected the higher threshold, because a quorum of 37 servers has only 13 honest holders. Requiring more holders answers that.
 
-**Cost.** A large removal tolerates fewer silent members: 11 of 37, 5 of 27 and none of 20. Steps of two or three servers tolerate the new roster's full fault limit. One change can no longer leave fewer than 20 of 40.
-Between the reshare and the erasure of its shares, the smaller roster's quorum can derive the master key. That is at least 14 of the 40, and was as few as 3.
+**Cost.** A large removal tolerates fewer silent members ([roster-202](../../open/mixing/roster-202.md)). Between the reshare and the erasure of its shares, the smaller roster's quorum can still derive the master key: at least 19 of the 40.
 
-**Tests.** `a_withdrawn_change_to_a_smaller_roster_lowers_no_threshold`, which was an expected failure; `a_reshare_to_a_smaller_roster_keeps_the_threshold_and_waits_for_enough_honest_holders`;
-`no_reshare_starts_to_a_roster_whose_quorum_the_faulty_servers_could_be`.
+**Tests.** `a_withdrawn_change_to_a_smaller_roster_lowers_no_threshold`, which was an expected failure; `a_reshare_to_a_smaller_roster_keeps_the_threshold_and_waits_for_enough_honest_holders`.

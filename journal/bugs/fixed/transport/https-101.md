@@ -6,6 +6,6 @@
 
 **Fix.** The block has an `error_page` of its own for an unused status, which ends the inheritance for every status. The changelog tells operators to add it and to delete such logs. The block stays in `docs/transport.md`, where operators have found it.
 
-A model-run attempt to break that found a second path (upgrade-202): an `if` or `return` of the `server` block answers before nginx has chosen the location. A `rewrite` with `last` at the top of the block now skips those rules.
+A model-run attempt to break that found a second path (upgrade-202): an `if` or `return` of the `server` block answers before nginx has chosen the location. A `break` at the top of the block now skips those rules. It was first a `rewrite`, which `rewrite_log on` logs with the address (roster-204). The script of upgrade-202 puts the block below the rule, and so still fails.
 
 **Cost.** The site's maintenance rule no longer stops the relay. **Test.** `site_logs_no_request_that_fails_or_meets_a_rule_of_its_own`, which reads the block from the manual.

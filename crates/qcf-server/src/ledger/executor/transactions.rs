@@ -77,7 +77,7 @@ impl Executor<'_> {
         if let Some(period) = self.ledger.list_periods().find(is_changed) {
             return Err(ChangeError::PeriodStarted { period }.into());
         }
-        self.ledger.check_roster_rules(self.network, change)?;
+        self.ledger.check_consent(self.network, change)?;
         self.ledger.get_reshares().check_handover(change)?;
         let key_count = (self.ledger.get_mixing().zip(change.handover.as_ref()))
             .map_or(0, |(mixing, handover)| mixing.keys.count_missing_reshares(&handover.roster));

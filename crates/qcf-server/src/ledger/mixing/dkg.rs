@@ -268,7 +268,7 @@ mod tests {
     fn a_reshare_to_a_smaller_roster_keeps_the_threshold_and_waits_for_enough_honest_holders() {
         let receiver: ReceiverKey = borsh::from_slice(&[0; 96]).unwrap();
         for (server_count, threshold, min_count) in
-            [(43, 15, 29), (40, 14, 27), (38, 14, 26), (37, 14, 26), (20, 14, 20)]
+            [(43, 15, 29), (40, 14, 27), (38, 14, 26), (37, 14, 26), (27, 14, 22)]
         {
             let public = Hashed::new(KeySet { server_count: 40, commitments: Vec::new() });
             let source = ReshareSource { key_number: 0, share_number: 0, public };

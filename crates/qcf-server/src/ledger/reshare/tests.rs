@@ -298,19 +298,6 @@ fn dealings_without_proofs_need_every_member_and_are_replaced_after_a_timeout() 
     );
 }
 
-#[test]
-fn no_reshare_starts_to_a_roster_whose_quorum_the_faulty_servers_could_be() {
-    let mut fixture = Fixture::with_servers(40);
-    let network = &fixture.test.network;
-    let genesis = Ledger::create_genesis(network);
-    for (server_count, is_valid) in [(20, true), (19, false)] {
-        fixture.change.proposal.descriptors.as_mut().unwrap().truncate(server_count);
-        let request = Transaction::Reshare(Box::new(fixture.change.clone()));
-        let result = genesis.check_transaction(network, genesis.time_ms, &request, |_, _| None);
-        assert_eq!(result.is_ok(), is_valid, "{server_count} servers");
-    }
-}
-
 /// journal/bugs/fixed/operations/large-roster-1.md
 #[test]
 fn departing_server_cannot_deal_in_every_other_attempt_of_a_roster_without_proofs() {

@@ -202,11 +202,12 @@ fn load_handover(
         && !keys.is_abandoned(&terms.proposal_digest)?
     {
         refresh.proposed_members = reshare.list_descriptors();
-        if let (None, PendingReshare::Finished(result)) = (&refresh.pending, reshare) {
+        if let PendingReshare::Finished(result) = reshare {
             let identity = keys.load_identity()?;
             let is_listed =
                 |roster: &Roster| roster.find_index(&identity.get_public_key()).is_some();
             // A departing server has no keys of the pending roster, and its statement is only its consent.
+            // It may still have those of a reshare that this one has replaced.
             if is_listed(&config.roster) && !is_listed(&result.roster) {
                 let pending = PendingHandover { terms, roster: result.roster.clone() };
                 refresh.pending = Some((pending, identity));

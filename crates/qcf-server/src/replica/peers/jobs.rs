@@ -181,7 +181,7 @@ fn verify_change(bytes: &[u8], network: &Network) -> Result<Checked, Violation> 
     let change = decode_pending(bytes)?.change;
     match change.filter(|change| change.proposal.epoch == network.get_config().epoch + 1) {
         Some(change)
-            if change.check_roster_rules(&network.get_config().roster).is_ok()
+            if change.check_consent(&network.get_config().roster).is_ok()
                 && change.verify(network).is_ok() =>
         {
             Ok(Checked::Change(change))

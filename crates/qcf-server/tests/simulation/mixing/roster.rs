@@ -280,6 +280,22 @@ fn a_withdrawn_change_to_a_smaller_roster_lowers_no_threshold() {
     });
 }
 
+/// An expected failure: see journal/bugs/open/mixing/roster-202.md.
+#[test]
+#[should_panic(expected = "timeout: the smaller roster begins")]
+fn a_large_removal_applies_beside_the_dead_servers_that_the_new_roster_tolerates() {
+    Setup::for_mixing(10).run(async |cluster| {
+        cluster.get_send_terms().await;
+        for server in 0..2 {
+            cluster.crash_server(server).await;
+        }
+        start_change(cluster, (0..7).collect()).await;
+        wait_for_pending_handover(cluster).await;
+        let has_changed = |cluster: &Cluster| cluster.network.get_config().epoch == 1;
+        cluster.wait_until("the smaller roster begins", CHANGE_TIMEOUT_MS, has_changed).await;
+    });
+}
+
 pub async fn start_change(cluster: &mut Cluster, members: Vec<usize>) {
     let roster_size = cluster.setup.roster_size;
     for &server in members.iter().filter(|&&server| server >= roster_size) {

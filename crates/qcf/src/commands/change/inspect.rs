@@ -1,7 +1,10 @@
 //! Shows how a proposal differs from the current configuration, and what it still needs.
 
 use qcf_ceremony::ChangeFile;
-use qcf_protocol::{Descriptor, Network, Parameters, roster::get_fault_limit};
+use qcf_protocol::{
+    Descriptor, Network, Parameters,
+    roster::{get_fault_limit, get_quorum},
+};
 use serde_json::json;
 
 use crate::{
@@ -52,7 +55,10 @@ pub fn describe_change(file: &ChangeFile, trusted: &Network) -> CommandResult {
             (current.roster.get_fault_limit(), get_fault_limit(servers.len()));
         if new_limit < old_limit {
             lines.push(format!(
-                "The number of servers that may be faulty falls from {old_limit} to {new_limit}."
+                "The number of servers that may be faulty falls from {old_limit} to {new_limit}. \
+                 The change applies only if {} of the {} servers take part. Otherwise remove fewer at a time.",
+                get_quorum(servers.len()).max(old_limit + 1 + new_limit),
+                servers.len(),
             ));
         }
     }
