@@ -129,6 +129,24 @@ impl Transaction<'_> {
         Ok(self.get::<SentRequest>(&id)?.is_none() && self.get::<OutboxEntry>(&id)?.is_none())
     }
 
+    pub(crate) fn has_open_restored_request(&self) -> StorageResult<bool> {
+        for restored in self.list::<RestoredRequest>()? {
+            if self.get::<OpenRequest>(&restored.id)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(crate) fn close_decoys(&self) -> StorageResult<()> {
+        for request in self.list::<OpenRequest>()? {
+            if self.is_decoy(request.mailbox)? {
+                self.close_request(&request.id)?;
+            }
+        }
+        Ok(())
+    }
+
     fn store_restore(
         &self,
         ScanResult { scan, freshness, is_finished, checkpoint, traffic }: ScanResult,

@@ -214,10 +214,14 @@ impl Transaction<'_> {
             self.replace_draft_with_tombstone(*id)?;
         }
         let sent_ids = BTreeSet::from_iter(self.list_sent_ids()?);
+        let had_restored_request = self.has_open_restored_request()?;
         for id in sent_ids.intersection(&deletion.deleted_ids) {
             if self.delete_outbox_entry(id)?.is_some_and(|it| it.status != SendStatus::Refused) {
                 deletion.not_withdrawn_ids.insert(*id);
             }
+        }
+        if had_restored_request && !self.has_open_restored_request()? {
+            self.close_decoys()?;
         }
         self.delete_messages(&record_ids)?;
         self.delete_warnings(&record_ids)?;

@@ -21,8 +21,8 @@ pub struct QueueReport {
     pub address: Option<Address>,
     /// The records of the note, without its backup.
     pub record_count: usize,
-    /// Whether its replies will need a further mailbox, which makes the profile's syncs stand out for a
-    /// month. Show [`Self::EXTRA_MAILBOX_TEXT`] then: she can still delete the draft.
+    /// Whether its replies will need a further mailbox or the profile reads one already, which makes its
+    /// syncs stand out for a month. Show [`Self::EXTRA_MAILBOX_TEXT`] then: she can still delete the draft.
     pub needs_extra_mailbox: bool,
 }
 
@@ -53,8 +53,8 @@ impl Entry for QueuedSend {
 impl QueueReport {
     pub const EXTRA_MAILBOX_TEXT: &str = "Once this note is sent, this profile stands out for a month: its \
         syncs read one more mailbox, so someone who watches your connection can tell that you have written. \
-        That is the case for a second recipient, and for an anonymous note from a registered profile. To avoid \
-        it, delete the note and queue it in another profile, on another device or network.";
+        That is the case after a note to a second recipient, an anonymous note from a registered profile, or a \
+        restore. To avoid it, delete the note and queue it in another profile, on another device or network.";
 }
 
 impl fmt::Display for SyncDifference {
@@ -64,7 +64,7 @@ impl fmt::Display for SyncDifference {
             Self::ExtraMailboxes(count) => write!(
                 formatter,
                 "it reads {} mailboxes instead of one, so someone who watches your connection can tell that \
-                 you await a reply. That ends a month after the requests, or when you delete them.",
+                 you await a reply. That ends a month after the requests or their restore, or when you delete them.",
                 count + 1
             ),
             Self::PendingReceipt => formatter.write_str(
@@ -103,7 +103,8 @@ impl Client {
                 draft_id: transaction.enqueue_draft(draft)?,
                 address: checked.get_recipient().cloned(),
                 record_count: checked.get_record_count(),
-                needs_extra_mailbox: transaction.needs_extra_mailbox(draft)?,
+                needs_extra_mailbox: transaction.needs_extra_mailbox(draft)?
+                    || transaction.count_extra_mailboxes()? > 0,
             }))
         };
         let report = match self.profile.without_lock_wait().write(store_draft) {
@@ -132,10 +133,14 @@ impl Profile {
 }
 
 impl Transaction<'_> {
-    pub(super) fn list_sync_differences(&self) -> StorageResult<Vec<SyncDifference>> {
+    fn count_extra_mailboxes(&self) -> StorageResult<usize> {
         let is_counted = |it: &Mailbox| !matches!(it, Mailbox::NoticeArchive | Mailbox::Desk(_));
         let mailboxes = self.list_subscriptions()?.into_iter().map(|it| it.mailbox);
-        let extra_count = mailboxes.filter(is_counted).count().saturating_sub(1);
+        Ok(mailboxes.filter(is_counted).count().saturating_sub(1))
+    }
+
+    pub(super) fn list_sync_differences(&self) -> StorageResult<Vec<SyncDifference>> {
+        let extra_count = self.count_extra_mailboxes()?;
         let has_pending_receipt = !self.list_collectable_sends(Caller::Sync)?.is_empty();
         let differences = [
             (extra_count > 0).then_some(SyncDifference::ExtraMailboxes(extra_count)),

@@ -178,7 +178,7 @@ async fn request_that_joins_a_shared_mailbox_gets_its_earlier_reply_and_outlasts
     let options = FetchOptions::default().with_mailbox(Mailbox::Reply(ids[2]));
     assert_eq!(list_notes(&device.fetch(&options).await.unwrap()), ["last"]);
     device.get_profile().delete(&ids[2]).unwrap();
-    assert_eq!(device.get_profile().list_mailboxes().unwrap().len(), 3);
+    assert_eq!(device.get_profile().list_mailboxes().unwrap(), []);
 }
 
 /// journal/bugs/fixed/client/clients-202.md, journal/bugs/fixed/client/clients-205.md
@@ -202,6 +202,22 @@ async fn second_restore_warns_of_a_deleted_period_exactly_if_it_was_not_read() {
         let missed_periods = device.fetch_fresh().await.completeness.list_missed_periods();
         assert_eq!(missed_periods.contains(&3), !is_read, "{request_count} requests");
     }
+}
+
+/// journal/bugs/fixed/client/clients-8.md
+#[tokio::test(start_paused = true)]
+async fn restored_profile_stands_out_when_it_queues_until_its_requests_are_deleted() {
+    let pair = Pair::new();
+    let codename = pair.ada.get_codename().await.unwrap();
+    pair.send_requests(2).await;
+    let (device, ids) = restore_user(&pair, &codename).await;
+    let (profile, draft) = (device.get_profile(), super::user::create_draft("news"));
+    for (id, expected_count) in ids.iter().zip([3, 0]) {
+        assert!(super::queue::queue(&device, &draft).needs_extra_mailbox);
+        profile.delete(id).unwrap();
+        assert_eq!(profile.list_mailboxes().unwrap().len(), expected_count);
+    }
+    assert!(!super::queue::queue(&device, &draft).needs_extra_mailbox);
 }
 
 #[tokio::test(start_paused = true)]
