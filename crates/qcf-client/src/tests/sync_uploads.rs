@@ -285,7 +285,10 @@ async fn budget_of_10_s_leaves_time_for_the_work_on_a_long_route() {
     let options = FetchOptions::default().with_time_budget(Duration::from_secs(10));
     for expected_delay in [Some(QueueDelay::Work), None] {
         simulation.advance_time(SYNC_INTERVAL_MS);
+        let start = Instant::now();
         assert_eq!(source.sync(&options).await.unwrap().upload.unwrap().delay, expected_delay);
+        // The work takes no virtual time.
+        assert!(start.elapsed() <= Duration::from_millis(9500), "{:?}", start.elapsed());
     }
 }
 
