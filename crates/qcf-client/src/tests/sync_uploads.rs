@@ -300,3 +300,13 @@ async fn upload_arrives_before_its_release_at_a_round_trip_of_6_s() {
     simulation.lock().link_delay = Duration::from_secs(6);
     assert_eq!(run_sync(&source).await.upload.unwrap().accepted_ids.len(), 1);
 }
+
+/// journal/bugs/fixed/client/sync-203.md
+#[tokio::test(start_paused = true)]
+async fn budget_of_25_s_does_not_shorten_the_way_of_an_upload() {
+    let simulation = create_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    simulation.lock().link_delay = Duration::from_millis(2600);
+    let options = FetchOptions::default().with_time_budget(Duration::from_secs(25));
+    assert_eq!(source.sync(&options).await.unwrap().upload.unwrap().accepted_ids.len(), 1);
+}

@@ -154,6 +154,7 @@ impl<E: Runtime> Replica<E> {
                 let (height, now_ms) = (self.chain.get_committed().height, self.time.now_ms);
                 let _ = reply.send(EnvelopeQueueState::new(&self.pending.mempool, height, now_ms));
             }
+            Command::RepeatEnvelopes(arrival_ms) => self.gossip.repeat_envelopes(arrival_ms),
             Command::ProposeChange(change) => self.propose_change(change),
             Command::ListReadiness(digest, reply) => {
                 let _ = reply.send(self.handover.list_statements(&digest));

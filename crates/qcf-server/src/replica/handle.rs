@@ -67,6 +67,8 @@ pub(super) enum Command {
     CommitNonce(Nonce, NonceReply),
     AttestNonce(Nonce, AttestationReply),
     ReadEnvelopeQueue(oneshot::Sender<EnvelopeQueueState>),
+    /// With the latest arrival time of those that are to be gossiped again.
+    RepeatEnvelopes(u64),
     /// A verified change.
     ProposeChange(Box<Change>),
     ListReadiness(Digest, oneshot::Sender<ReadinessMap>),

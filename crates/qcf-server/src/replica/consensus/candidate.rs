@@ -47,6 +47,10 @@ pub struct Candidate {
 }
 
 impl Payload {
+    pub fn has_envelopes(&self) -> bool {
+        matches!(self, Self::Transaction(it) if !it.list_envelopes().is_empty())
+    }
+
     /// Returns the submissions, the groups and the transactions, as a block orders them.
     pub fn join_lists(
         submissions: Vec<Submission>,

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use qcf_consensus::{Dissemination, PeerKey};
 use qcf_protocol::{Body, ServerIndex, mixing::Transaction};
 
-use super::pending_pool::PendingPool;
+use super::{mempool::Entry, pending_pool::PendingPool};
 use crate::replica::{
     consensus::{assembler::LOOKAHEAD_VIEW_COUNT, candidate::Payload},
     membership::epoch::Epoch,
@@ -31,6 +31,8 @@ pub struct Gossip {
     progress: Vec<PeerProgress>,
     last_flush: FlushMark,
     next_flush_ms: u64,
+    /// The own envelopes that arrived by this time have missed a block with a later nonce.
+    overdue_ms: u64,
 }
 
 /// What this server has sent to one peer.
@@ -40,6 +42,8 @@ struct PeerProgress {
     record_sequence: u64,
     /// The view that the last nonce root was meant for, and the first nonce that it lacked.
     nonces: (u64, u64),
+    /// The `overdue_ms` up to which it has got the envelopes again.
+    repeated_ms: u64,
 }
 
 /// The state at a flush. While it stays the same, another flush has nothing to send.
@@ -69,12 +73,19 @@ impl Gossip {
             progress: vec![PeerProgress::default(); epoch.get_server_count()],
             last_flush: FlushMark::default(),
             next_flush_ms: 0,
+            overdue_ms: 0,
         }
     }
 
     /// Lets the next flush ignore [`FLUSH_INTERVAL`].
     pub fn expedite_flush(&mut self) {
         self.next_flush_ms = 0;
+    }
+
+    /// Lets the own envelopes that arrived by `arrival_ms` go once more to each leader, with its next nonce root.
+    /// A lost root is sent again in each view, so a lost connection would otherwise delay only notes.
+    pub fn repeat_envelopes(&mut self, arrival_ms: u64) {
+        self.overdue_ms = self.overdue_ms.max(arrival_ms);
     }
 
     /// Returns the messages with the own records and nonces that the peers lack. `open_view` is the
@@ -114,7 +125,9 @@ impl Gossip {
                 .filter(|&nonces| nonce_root.is_some() && nonces != progress.nonces);
             progress.nonces = nonces.unwrap_or(progress.nonces);
             if lacks_records || nonces.is_some() {
-                audiences.entry((first_sequence, nonces.is_some())).or_default().push(key);
+                let repeated_ms =
+                    nonces.map(|_| std::mem::replace(&mut progress.repeated_ms, self.overdue_ms));
+                audiences.entry((first_sequence, repeated_ms)).or_default().push(key);
             }
         }
         if audiences.is_empty() {
@@ -122,20 +135,26 @@ impl Gossip {
         }
         self.next_flush_ms = time.add(FLUSH_INTERVAL);
         let mut messages = Vec::new();
-        for ((first_sequence, has_nonce_root), recipients) in audiences {
+        for ((first_sequence, repeated_ms), recipients) in audiences {
+            let is_repeated = |entry: &&Entry| {
+                repeated_ms.is_some_and(|ms| (ms + 1..=self.overdue_ms).contains(&entry.arrival_ms))
+                    && entry.candidate.payload.has_envelopes()
+            };
             let entries = first_sequence
                 .into_iter()
                 .flat_map(|first| pending.mempool.list_own_entries(first))
                 .filter(|entry| {
                     self.dissemination == Dissemination::WholeBlocks
                         || !entry.candidate.payload.is_large()
-                });
+                })
+                .filter(|entry| !is_repeated(entry))
+                .chain(pending.mempool.list_own_entries(0).filter(is_repeated));
             let Body { submissions, groups, transactions, .. } =
                 Payload::split_list(entries.map(|entry| entry.candidate.payload.clone()));
             let mut submissions = submissions.chunks(MAX_PENDING_RECORD_COUNT);
             let mut groups = groups.chunks(MAX_PENDING_GROUP_COUNT);
             let mut transactions = transactions.as_slice();
-            let mut nonce_root = nonce_root.filter(|_| has_nonce_root);
+            let mut nonce_root = nonce_root.filter(|_| repeated_ms.is_some());
             while nonce_root.is_some() || submissions.len() + groups.len() + transactions.len() > 0
             {
                 let message = PendingMessage {

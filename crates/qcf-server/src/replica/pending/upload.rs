@@ -19,9 +19,7 @@ use tokio::{
 };
 
 use super::mempool::{Mempool, QueueKind, TransactionKind};
-use crate::replica::{
-    ReplicaHandle, Tip, consensus::candidate::Payload, handle::Command, time::to_ms,
-};
+use crate::replica::{ReplicaHandle, Tip, handle::Command, time::to_ms};
 
 /// The submissions of this server's clients that wait for a block, at one instant of the event loop.
 pub struct EnvelopeQueueState {
@@ -33,9 +31,8 @@ pub struct EnvelopeQueueState {
 
 impl EnvelopeQueueState {
     pub fn new(mempool: &Mempool, committed_height: u64, now_ms: u64) -> Self {
-        let submissions = mempool.list_own_entries(0).filter(|entry| {
-            matches!(&entry.candidate.payload, Payload::Transaction(it) if !it.list_envelopes().is_empty())
-        });
+        let submissions =
+            mempool.list_own_entries(0).filter(|it| it.candidate.payload.has_envelopes());
         let oldest_arrival_ms = submissions.map(|entry| entry.arrival_ms).min();
         let has_capacity =
             mempool.has_capacity(None, QueueKind::Transaction(TransactionKind::Envelopes));
@@ -97,6 +94,7 @@ impl ReplicaHandle {
             self.read_envelope_queue().await?;
         has_capacity.then_some(()).ok_or(Rejection::Overloaded)?;
         first_commit.await?;
+        self.send_command(Command::RepeatEnvelopes(start_ms))?;
         self.commit_nonce(Nonce(rand::random())).await?;
         loop {
             let queue = self.read_envelope_queue().await?;

@@ -236,3 +236,32 @@ fn rules_that_refuse_a_note_leave_padding_unsettled_too() {
         }
     });
 }
+
+/// See journal/bugs/fixed/server/sync-204.md. With 16 servers, one seldom leads within a hold.
+#[test]
+fn note_whose_gossip_is_lost_is_accepted_when_padding_is_settled() {
+    Setup { slot_s: 3600, ..Setup::for_mixing(16) }.run(async |cluster| {
+        let terms = cluster.get_send_terms().await;
+        let slot = terms.get_open_slots(&cluster.network).start;
+        cluster.peers.lock().conditions.delay_ms = 40..=50;
+        for server in 0..6 {
+            let replica = cluster.get_replica(server).unwrap().clone();
+            let other_replica = cluster.get_replica(server + 1).unwrap().clone();
+            let (submission, peers) =
+                (cluster.create_send(&terms, &[slot]).submission, cluster.peers.clone());
+            let upload = async {
+                let upload = schedule_upload(&replica, submission).await;
+                let cut_links = async {
+                    sleep(RELEASE_DELAY - Duration::from_millis(50)).await;
+                    peers.lock().conditions.cut_links.extend((0..16).map(|peer| (server, peer)));
+                    sleep(Duration::from_millis(100)).await;
+                    peers.lock().conditions.cut_links.clear();
+                    // A reader of another server ends the idle view.
+                    other_replica.commit_nonce(Nonce([8; 32])).await.unwrap();
+                };
+                tokio::join!(upload_beside_padding(&replica, upload), cut_links).0
+            };
+            assert!(cluster.run_client(TIMEOUT_MS, upload).await.is_settled, "server {server}");
+        }
+    });
+}
