@@ -214,7 +214,14 @@ impl Profile {
         &self,
         body: impl FnOnce(&Transaction) -> StorageResult<T>,
     ) -> Result<T, ProfileError> {
-        self.storage.write(|it| body(&Transaction(it)))
+        let (result, has_unpublished_origin) = self.storage.write(|it| {
+            let transaction = Transaction(it);
+            Ok((body(&transaction)?, transaction.get_cache().has_unpublished_origin.take()))
+        })?;
+        if has_unpublished_origin {
+            self.publish_queue_origin();
+        }
+        Ok(result)
     }
 
     /// Like [`Self::write`], for changes that the next fetch would make again. A power loss just

@@ -24,6 +24,7 @@ pub(super) struct Cache {
     pub inbox_index: OnceCell<RefCell<InboxIndex>>,
     /// With the change count at which they were read.
     pub snapshot_rows: Cell<Option<(u64, Arc<SnapshotRows>)>>,
+    pub has_unpublished_origin: Cell<bool>,
 }
 
 pub(super) struct ProfileSchema;
@@ -48,6 +49,11 @@ impl Transaction<'_> {
             }
         }
         Ok(!self.get_summaries()?.is_empty())
+    }
+
+    /// Makes [`Profile::write`](super::Profile::write) publish the queue's origin after this commit.
+    pub fn mark_origin_unpublished(&self) {
+        self.get_cache().has_unpublished_origin.set(true);
     }
 
     pub(super) fn get_cache(&self) -> &Cache {

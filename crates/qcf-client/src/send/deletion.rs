@@ -237,7 +237,7 @@ impl Transaction<'_> {
 }
 
 /// Another row's damage must not prevent a deletion.
-fn ignore_damage(result: StorageResult<()>) -> StorageResult<()> {
+pub(super) fn ignore_damage(result: StorageResult<()>) -> StorageResult<()> {
     match result {
         Err(ProfileErrorKind::Damaged(_)) => Ok(()),
         result => result,

@@ -23,27 +23,29 @@ impl Entry for QueueOrigin {
 }
 
 impl Transaction<'_> {
-    /// Precedes the queueing of a note and the upload of a sync. In a copy, it rejects the queued notes and
-    /// erases the stored work, whose secrets must seal one envelope each.
-    pub(super) fn claim_queue(&self) -> StorageResult<()> {
+    /// Accompanies every change of the queue, and the upload of a sync. In a copy, it rejects the queued notes
+    /// and erases the stored work, whose secrets must seal one envelope each.
+    pub(crate) fn claim_queue(&self) -> StorageResult<()> {
         let stored = self.get::<QueueOrigin>(&())?.map(|origin| origin.0);
         let Some((origin, is_copy)) = self.advance_file_origin(stored.as_ref())? else {
             return Ok(());
         };
+        self.put(&QueueOrigin(origin))?;
+        self.mark_origin_unpublished();
         if is_copy {
             self.delete::<StoredWork>(&())?;
             for draft in [self.list_queued_drafts()?, self.list_uploading_drafts()?].concat() {
                 self.reject_draft(draft.id, &InputError::ProfileCopied)?;
             }
         }
-        self.put(&QueueOrigin(origin))
+        Ok(())
     }
 }
 
 impl Profile {
     /// Follows the commit of [`Transaction::claim_queue`], and makes every earlier backup count as a copy. A
     /// failure leaves only a backup undetected that overwrites this file.
-    pub(super) fn publish_queue_origin(&self) {
+    pub(crate) fn publish_queue_origin(&self) {
         let _ = self.read(|transaction| {
             let origin = transaction.get::<QueueOrigin>(&())?;
             origin.map_or(Ok(()), |origin| transaction.publish_file_origin(&origin.0))

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::Digest;
 
-use super::Draft;
+use super::{Draft, deletion::ignore_damage};
 use crate::{
     InputError, Profile, ProfileError,
     profile::{Entry, StorageResult, Transaction},
@@ -214,7 +214,12 @@ impl Transaction<'_> {
 
     /// Ends the state of a note that is accepted, sent directly or deleted. Returns whether it had one.
     pub(super) fn dequeue_draft(&self, draft_id: &Digest) -> StorageResult<bool> {
-        Ok(self.delete::<QueuedNote>(draft_id)? | self.delete::<DequeuedNote>(draft_id)?)
+        let was_queued = self.delete::<QueuedNote>(draft_id)?;
+        if was_queued {
+            // An earlier backup still has the note in its queue.
+            ignore_damage(self.claim_queue())?;
+        }
+        Ok(was_queued | self.delete::<DequeuedNote>(draft_id)?)
     }
 
     /// Takes a waiting note out of the queue, and an uploading one once its upload is known to be lost.

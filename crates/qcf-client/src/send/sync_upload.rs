@@ -297,13 +297,11 @@ impl UploadCall<'_> {
         sleep_until(work_end).await;
         let (client, terms) = (self.client.clone(), terms.clone());
         let commit = self.client.profile.run_blocking(move |profile| {
-            profile
-                .write(|transaction| {
-                    transaction.store_network(terms.terms.checkpoint.get_network())?;
-                    transaction.add_work(work)?;
-                    transaction.start_upload(&client, &terms)
-                })
-                .inspect(|_| profile.publish_queue_origin())
+            profile.write(|transaction| {
+                transaction.store_network(terms.terms.checkpoint.get_network())?;
+                transaction.add_work(work)?;
+                transaction.start_upload(&client, &terms)
+            })
         });
         commit.await
     }

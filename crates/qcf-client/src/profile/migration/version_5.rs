@@ -40,7 +40,7 @@ pub(super) fn upgrade_rows(transaction: &Transaction) -> StorageResult<()> {
         revoke_earlier_senders,
         add_thread_generations,
         extend_stored_work,
-        add_undelivered_notes,
+        upgrade_queue,
     ] {
         match step(transaction) {
             // A damaged row fails only the calls that read it, as it did before.
@@ -142,6 +142,7 @@ fn extend_stored_work(transaction: &Transaction) -> StorageResult<()> {
     Ok(())
 }
 
-fn add_undelivered_notes(transaction: &Transaction) -> StorageResult<()> {
-    transaction.add_undelivered_notes()
+fn upgrade_queue(transaction: &Transaction) -> StorageResult<()> {
+    transaction.add_undelivered_notes()?;
+    transaction.claim_queue()
 }

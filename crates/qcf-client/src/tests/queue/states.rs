@@ -3,6 +3,7 @@
 use std::{fs, time::Duration};
 
 use qcf_protocol::Rejection;
+use rustix::fs::{XattrFlags, listxattr, removexattr, setxattr};
 use tokio::time::sleep;
 
 use super::{
@@ -190,6 +191,40 @@ async fn copy_of_a_profile_uses_neither_the_queue_nor_the_work_of_the_original()
     assert_eq!(count_envelope_uploads(&simulation.take_calls()), 0);
     let upload = run_sync(&copy).await.upload.unwrap();
     assert_eq!((upload.accepted_ids.len(), upload.queued_count), (1, 0));
+}
+
+/// Queues a note, cancels it, and overwrites the profile with its state in between. Returns the number of
+/// notes that the next sync sends. `is_snapshot` restores the extended attributes too.
+async fn count_sends_after_restore(is_snapshot: bool) -> usize {
+    let simulation = create_simulation();
+    let (source, draft) = (User::new(&simulation), create_draft("cancelled"));
+    let path = source.directory.path().join("profile.db");
+    queue(&source, &draft);
+    let backup = fs::read(&path).unwrap();
+    source.get_profile().delete(&draft.id).unwrap();
+    let mut names = [0; 1024];
+    let size = listxattr(&path, &mut names[..]).unwrap_or_default();
+    if is_snapshot {
+        names[..size].split(|byte| *byte == 0).for_each(|name| _ = removexattr(&path, name));
+    } else if setxattr(&path, "user.probe", &[0], XattrFlags::empty()).is_err() {
+        // Without extended attributes, only a new file is recognized.
+        fs::rename(&path, path.with_extension("old")).unwrap();
+    }
+    fs::write(&path, backup).unwrap();
+    run_sync(&source.reopen()).await.upload.unwrap().accepted_ids.len()
+}
+
+/// journal/bugs/fixed/client/queue-201.md
+#[tokio::test(start_paused = true)]
+async fn backup_from_before_a_cancellation_sends_nothing() {
+    assert_eq!(count_sends_after_restore(false).await, 0);
+}
+
+/// journal/bugs/open/client/copy-2.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the snapshot has sent its note")]
+async fn snapshot_of_the_file_system_sends_nothing() {
+    assert_eq!(count_sends_after_restore(true).await, 0, "the snapshot has sent its note");
 }
 
 /// journal/bugs/fixed/client/clients-5.md
