@@ -20,5 +20,7 @@ leave as usual.
 virtual machine is not recognized, nor an overwritten file where there are no extended attributes: such a copy has no state that differs
 from the original.
 
+[copy-2](../../open/client/copy-2.md) records those cases.
+
 **Test.** `copy_of_a_profile_uses_neither_the_queue_nor_the_work_of_the_original`. The model test of the [queue
 state](../../../decisions/queue-state.md) overwrites the file with a backup.
