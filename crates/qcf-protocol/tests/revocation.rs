@@ -175,6 +175,13 @@ fn price_rises_for_all_but_desks_and_half_of_the_list_stays_for_listed_addresses
 #[test]
 fn entries_of_a_listed_address_end_its_discount_and_never_keep_it_from_revoking() {
     let test = create_network();
+    let (list, mut generation) = (&mut create_list(4096), None);
+    for seed in 0..9 {
+        let claim = create_claim(DESK, seed, generation);
+        let error = InsufficientWork { difficulty: 256 * DIFFICULTY };
+        assert_eq!(apply_claim(&test, list, &claim).err(), Some(error).filter(|_| seed == 8));
+        generation = claim.get_key_generation();
+    }
     for (address, first_price) in [(DESK, 2), (LISTED, 256)] {
         let (mut list, mut prices) = (create_list(4096), Vec::new());
         for seed in 0..20 {

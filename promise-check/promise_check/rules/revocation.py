@@ -46,6 +46,7 @@ def check_statuses(history: History, verdict: Verdict) -> None:
 
 
 def check_names(history: History, verdict: Verdict) -> None:
+    check_earlier_names(history, verdict)
     for command, message in history.iterate_messages():
         submission = history.submissions.get(message["note"])
         if not submission or "--named" not in submission.arguments:
@@ -63,3 +64,28 @@ def check_names(history: History, verdict: Verdict) -> None:
                 command.end_s,
                 f"{subject} as that of a revoked device, but nobody has revoked it",
             )
+
+
+def check_earlier_names(history: History, verdict: Verdict) -> None:
+    """After a fresh fetch, no sender is verified whose address has revoked since the send."""
+    for fetch, inbox in history.iterate_fetches():
+        if fetch.exit_code != 0:
+            continue
+        revocations = [
+            item
+            for item in history.revocations
+            if item.exit_code == 0 and item.end_s < fetch.start_s
+        ]
+        for message in inbox.output["messages"]:
+            send = history.submissions.get(message["note"])
+            address = message.get("sender") or message.get("revoked_sender")
+            if send and any(
+                item.arguments[0] == address and send.end_s < item.start_s
+                for item in revocations
+            ):
+                verdict.expect(
+                    not message["sender"],
+                    inbox.end_s,
+                    f"{inbox.profile} has message {message['id'][:8]} from before a "
+                    f"revocation, with the sender {address}",
+                )

@@ -45,6 +45,7 @@ def revoke_phone(context: Context, name: str, is_waiting: bool = True) -> None:
     for device in (phone, desk):
         require_success(device.register(address))
     require_acceptance(source.send(address, is_waiting=is_waiting))
+    phone.send(colleague.address, is_named=True, is_waiting=is_waiting)
     phone.fetch()
 
     source.send(address, is_waiting=False)
@@ -55,7 +56,7 @@ def revoke_phone(context: Context, name: str, is_waiting: bool = True) -> None:
     require_acceptance(source.send(address))
     concurrent.join()
 
-    # The phone has not fetched since, so it does not know.
+    # The phone has not fetched since, so only the terms of its send stop it.
     for device in (phone, laptop):
         device.send(colleague.address, is_named=True)
     for device in (phone, desk):

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use qcf_client::{FetchOptions, SendOptions, WatchEvent};
+use qcf_crypto::ibe::Ephemeral;
+use qcf_protocol::{Record, Submission, registration::NamedSender};
 
 use super::*;
 
@@ -175,5 +177,38 @@ fn an_unknown_device_keeps_its_warning_unless_this_profile_has_made_the_revocati
         registration.abort();
         cluster.run_client(TIMEOUT_MS, owner.get_profile().discard_registration()).await.unwrap();
         assert_eq!(get_verdicts(cluster).await, (true, 0));
+    });
+}
+
+#[test]
+fn a_named_request_of_a_client_that_ignores_its_revocation_is_not_verified() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let (_, Credential { address, certificate, device_key, .. }) =
+            register_device(cluster).await;
+        let (laptop, reader, recipient) =
+            (cluster.create_user(), cluster.create_user(), get_recipient());
+        cluster.register_user(&reader, &recipient).await;
+        revoke_others(cluster, &laptop).await;
+        cluster.fetch_inbox(&reader).await;
+
+        let (network, ephemeral) = (&cluster.network, Ephemeral::from_seed(&[1; 32]));
+        let terms = network.get_work_terms_at(cluster.get_time_ms()).unwrap();
+        let (log, expiry_s) =
+            (network.select_request_log(terms.period, &recipient), terms.expiry_s);
+        let sender =
+            NamedSender { address: &address, certificate: &certificate, device_key: &device_key };
+        let plaintext = sender
+            .create_plaintext(network, &recipient, log, expiry_s, &ephemeral.get_point(), b"me")
+            .unwrap();
+        let (record, _) = Record::encrypt_for_generation(
+            network,
+            (&recipient, None),
+            log,
+            expiry_s,
+            &ephemeral,
+            &plaintext,
+        );
+        submit_with_work(cluster, Submission { log, record, work: None }).await;
+        assert_eq!(list_verdicts(&cluster.fetch_inbox(&reader).await.messages), [(false, true)]);
     });
 }
