@@ -168,6 +168,15 @@ class History:
             None,
         )
 
+    def is_refused_as_revoked(self, command: Command) -> bool:
+        """Returns whether a device that is certainly revoked has refused to send its name."""
+        return (
+            "--named" in command.arguments
+            and command.exit_code == 2
+            and "revoked" in command.output.get("error", "")
+            and self.find_revocation(command) is not None
+        )
+
     def may_be_revoked(self, command: Command, time_s: float) -> bool:
         """Returns whether the keys that `command` has used can be revoked by `time_s`."""
         own = self._list_registrations(command.profile, command.end_s)

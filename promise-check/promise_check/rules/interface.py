@@ -10,7 +10,7 @@ OFFLINE_COMMANDS = ("inbox", "receipt verify", "dismiss")
 
 def check_outputs(history: History, verdict: Verdict) -> None:
     for command in history.commands:
-        if command.is_killed:
+        if command.is_killed or history.is_refused_as_revoked(command):
             continue
         output = command.output
         if "error" in output:

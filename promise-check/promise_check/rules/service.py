@@ -45,6 +45,8 @@ def check_availability(history: History, verdict: Verdict) -> None:
             exit_codes: tuple[int, ...] = (0, 5) if may_be_stale else (0,)
             if "--no-wait" in command.arguments and command.output.get("is_accepted"):
                 exit_codes = (4,)
+            elif history.is_refused_as_revoked(command):
+                exit_codes = (2,)
             elif has_exhausted_short_budget(command):
                 exit_codes = (0, 1, 5)
             cause = command.output.get("reason") or command.output.get("error") or ""
