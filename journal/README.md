@@ -60,6 +60,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [vote-journal](decisions/vote-journal.md) | The vote journal in pairs of copies | Current |
 | [peer-admission](decisions/peer-admission.md) | What a faulty peer may cost | Current, but its refunds and allowances are superseded by [passes](decisions/passes.md) |
 | [peer-connections](decisions/peer-connections.md) | Who manages the peer connections | Current |
+| [bulk-pacing](decisions/bulk-pacing.md) | Keeping bulk data from delaying votes | Current |
 | [engine-messages](decisions/engine-messages.md) | What the engine's messages and the peer connections may cost | Current, but its network library is superseded by [peer-connections](decisions/peer-connections.md) |
 | [server-resources](decisions/server-resources.md) | A damaged vote journal, few descriptors, and floods of requests | Current, but its vote journal is superseded by [vote-journal](decisions/vote-journal.md) |
 
