@@ -129,6 +129,12 @@ class MixingTest(unittest.TestCase):
         with mock.patch.object(audit, "derive_cover_rows", return_value=rows):
             self.assert_refused({}, "equation 4 ")
 
+    def test_hop_count_may_be_below_the_threshold_and_not_below_f_plus_1(self) -> None:
+        self.assertEqual(run_audit(BATCH | {"hop_count": 2})[0], 0)
+        self.assert_refused({"hop_count": 1}, "hop_count")
+        hops = {name: BATCH[name][:1] for name in BATCH if name.startswith("hop_")}
+        self.assert_refused(hops | {"hop_count": 2}, "the authors are")
+
     def test_missing_and_repeated_messages_are_refused(self) -> None:
         hop_names = [name for name in BATCH if name.startswith("hop_")]
         self.assert_refused({n: BATCH[n][:-1] for n in hop_names}, "the authors are")

@@ -180,9 +180,13 @@ def audit_hops(
         rows = output_rows
         digests.append(compute_output_digest(rows))
         proof_digests.append(hash_labeled("qcf-v1-mixing-shuffle-proof", proof))
+    hop_count = key_set.threshold
+    if "hop_count" in batch:
+        fault_limit = (len(key_set.verification_keys) - 1) // 3
+        hop_count = get_count(batch, "hop_count", fault_limit + 1, key_set.threshold)
     require(
-        len(set(authors)) == len(authors) >= key_set.hop_count,
-        f"the authors are {authors}, expected {key_set.hop_count} distinct ones",
+        len(set(authors)) == len(authors) >= hop_count,
+        f"the authors are {authors}, expected {hop_count} distinct ones",
     )
     compare_field(batch, "hop_output_digests", digests[1:])
     compare_field(batch, "hop_proof_digests", proof_digests)

@@ -40,7 +40,6 @@ class Dealing:
 class KeySet:
     def __init__(self, server_count: int, commitments: list[Row]) -> None:
         self.threshold = len(commitments)
-        self.hop_count = (server_count - 1) // 3 + 1
         self.encryption_key = commitments[0]
         require(IDENTITY not in self.encryption_key, "a key's point is the identity")
         self.encoding = encode_integer(server_count, 2) + encode_matrix(commitments)

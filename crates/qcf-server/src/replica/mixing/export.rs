@@ -200,6 +200,7 @@ impl<E: Runtime> Exporter<'_, E> {
             "envelope_contexts": list_hex(envelopes.iter().map(|it| create_envelope_context(it.submission_digest))),
             "sealed_rows": list_hex(envelopes.iter().map(|it| &it.sealed)),
             "first_input_digest": exported.first_input_digest,
+            "hop_count": statements.len(),
             "hop_contexts": list_hex(statements.iter().map(|it| HopContext { batch: context, hop: it.hop.index, author: it.author })),
             "hop_output_digests": list_hex(statements.iter().map(|it| it.output_digest)),
             "hop_proof_digests": list_hex(statements.iter().map(|it| it.proof_digest)),
