@@ -13,8 +13,8 @@ use crate::{
 pub struct QueueReport {
     pub draft_id: String,
     pub record_count: u32,
-    /// Present if the note will make the profile's syncs stand out, in English. Show it: the user can still
-    /// `delete` the draft.
+    /// Present if the note will make the profile's syncs stand out, or if a sync is uploading the same text
+    /// already, in English. Show it: in the first case the user can still `delete` the draft.
     pub warning: Option<String>,
 }
 
@@ -64,6 +64,8 @@ impl Client {
         let report = report.await?;
         let warning =
             report.needs_extra_mailbox.then_some(qcf_client::QueueReport::EXTRA_MAILBOX_TEXT);
+        let warning =
+            warning.or(report.is_uploading.then_some(qcf_client::QueueReport::UPLOADING_TEXT));
         Ok(QueueReport {
             draft_id: report.draft_id.to_string(),
             record_count: report.record_count as u32,

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, Network};
 
-use super::{Draft, OutboxEntry, SendStatus, queue::QueuedSend, status::SendEvent};
+use super::{Draft, OutboxEntry, queue::QueuedSend, status::SendEvent};
 use crate::profile::{Entry, StorageResult, Transaction};
 
 /// The outbox entry `id` of a sync, until a sync has seen its batches finished.
@@ -40,6 +40,10 @@ impl Entry for LostNote {
     }
 }
 
+pub(super) fn is_key_abandoned(network: &Network, key_number: u64) -> bool {
+    key_number < network.get_config().parameters.min_key_number.into()
+}
+
 impl Transaction<'_> {
     /// Marks the accepted notes whose key `network` has abandoned. Any other note is delivered if it precedes
     /// `first_unfinished_slot`, which is from a checkpoint that is no later than `network`, or 0.
@@ -48,17 +52,13 @@ impl Transaction<'_> {
         network: &Network,
         first_unfinished_slot: u64,
     ) -> StorageResult<()> {
-        let min_key_number = network.get_config().parameters.min_key_number.into();
         for UndeliveredNote { id, key_number, last_slot } in self.list()? {
-            let is_abandoned = key_number < min_key_number;
-            if is_abandoned {
-                match self.get::<OutboxEntry>(&id)?.map(|entry| entry.status) {
-                    // The manifests of its first slot decide first.
-                    Some(SendStatus::Uploading(_)) => continue,
-                    _ => self.mark_note_lost(id, SendEvent::KeyAbandoned)?,
+            if is_key_abandoned(network, key_number) {
+                // For an unconfirmed upload, the manifests of its first slot decide first.
+                if self.get::<OutboxEntry>(&id)?.is_some_and(|entry| entry.status.is_accepted()) {
+                    self.mark_note_lost(id, SendEvent::KeyAbandoned)?;
                 }
-            }
-            if is_abandoned || last_slot < first_unfinished_slot {
+            } else if last_slot < first_unfinished_slot {
                 self.delete::<UndeliveredNote>(&id)?;
             }
         }
@@ -68,6 +68,7 @@ impl Transaction<'_> {
     /// Applies `event` to entry `id`, and has later syncs report it.
     pub(super) fn mark_note_lost(&self, id: Digest, event: SendEvent) -> StorageResult<()> {
         self.apply_event(&id, event)?;
+        self.delete::<UndeliveredNote>(&id)?;
         self.put(&LostNote(id))
     }
 

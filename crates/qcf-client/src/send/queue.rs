@@ -15,8 +15,10 @@ use crate::{
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct QueueReport {
-    /// That of an earlier draft if a sync is uploading the same text already.
     pub draft_id: Digest,
+    /// Whether a sync has started to upload the same text, so that nothing was added. `draft_id` is then that of
+    /// the earlier draft, which can no longer be cancelled. Show [`Self::UPLOADING_TEXT`].
+    pub is_uploading: bool,
     /// The recipient; `None` for the reply to an anonymous request.
     pub address: Option<Address>,
     /// The records of the note, without its backup.
@@ -51,6 +53,8 @@ impl Entry for QueuedSend {
 }
 
 impl QueueReport {
+    pub const UPLOADING_TEXT: &str = "A sync has started to send this note already, so it was not queued a second \
+        time. It may have arrived, and cannot be cancelled now. Later syncs send it again only if it has not.";
     pub const EXTRA_MAILBOX_TEXT: &str = "Once this note is sent, this profile stands out for a month: its \
         syncs read one more mailbox, so someone who watches your connection can tell that you have written. \
         That is the case after a note to a second recipient, an anonymous note from a registered profile, or a \
@@ -99,11 +103,14 @@ impl Client {
             }
             transaction.store_network(&network)?;
             transaction.claim_queue()?;
+            let draft_id = transaction.enqueue_draft(draft)?;
+            let is_uploading = draft_id != draft.id;
             Ok(Ok(QueueReport {
-                draft_id: transaction.enqueue_draft(draft)?,
+                draft_id,
+                is_uploading,
                 address: checked.get_recipient().cloned(),
                 record_count: checked.get_record_count(),
-                needs_extra_mailbox: transaction.needs_extra_mailbox(draft)?
+                needs_extra_mailbox: !is_uploading && transaction.needs_extra_mailbox(draft)?
                     || transaction.count_extra_mailboxes()? > 0,
             }))
         };

@@ -40,8 +40,8 @@ pub enum SendStatus {
     /// The operators have abandoned the batches of some records of the note, and not of all. Its recipient
     /// sees which parts are missing.
     Incomplete,
-    /// The servers had accepted the note of a sync, and the operators have abandoned its key. It is lost unless
-    /// its batch had finished. [`Client::collect_all_receipts`](crate::Client::collect_all_receipts) tells.
+    /// The operators have abandoned a key of the note of a sync. Its records under that key are lost unless
+    /// their batches had finished. [`Client::collect_all_receipts`](crate::Client::collect_all_receipts) tells.
     KeyAbandoned(Box<PendingReceipt>),
 }
 
@@ -182,7 +182,9 @@ impl SendStatus {
             // Another call may have asked for the receipt while the original send was suspended.
             (Uploading(..) | Unresolvable, SendEvent::NeverLeft) if !is_resubmitted => Refused,
             (Uploading(..), SendEvent::Acknowledged(pending)) => Accepted(pending),
-            (Accepted(pending), SendEvent::KeyAbandoned) => Self::KeyAbandoned(pending),
+            (Uploading(pending) | Accepted(pending), SendEvent::KeyAbandoned) => {
+                Self::KeyAbandoned(pending)
+            }
             (status, _) => status,
         }
     }

@@ -8,15 +8,18 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
-    Digest,
+    Digest, Network,
     mixing::{Manifest, ManifestMatch, ManifestProgress, MixingSlot, SentSubmission, SlotKey},
     note::MAX_PART_COUNT,
 };
 use tokio::time::Instant;
 
 use super::{
-    Draft, OutboxEntry, SendStatus, content::RetainedFollowUp, lost_notes::UndeliveredNote,
-    status::SendEvent, sync_upload::QueueDelay,
+    Draft, OutboxEntry, SendStatus,
+    content::RetainedFollowUp,
+    lost_notes::{UndeliveredNote, is_key_abandoned},
+    status::SendEvent,
+    sync_upload::QueueDelay,
 };
 use crate::{
     Client, Profile, ProfileError,
@@ -234,11 +237,13 @@ impl Transaction<'_> {
     }
 
     /// Applies what the manifests say of the unconfirmed upload `id`, and returns the id of the outbox entry
-    /// that has become accepted. A block takes a submission whole, so its first record decides.
+    /// that has become accepted. A block takes a submission whole, so its first record decides, unless
+    /// `network`, which is no older than the manifests, has abandoned the key of that record.
     pub(super) fn resolve_upload(
         &self,
         id: Digest,
         result: SlotResult,
+        network: &Network,
     ) -> StorageResult<Option<Digest>> {
         let Some(upload) = self.get::<UnconfirmedUpload>(&())?.filter(|it| it.id == id) else {
             return Ok(None);
@@ -254,14 +259,21 @@ impl Transaction<'_> {
             SlotResult::Finished(manifest) => sent.search_manifest(0, &manifest),
             _ => ManifestMatch::Uncertain,
         };
+        let key_number = self.get::<UndeliveredNote>(&entry_id)?.map_or(0, |it| it.key_number);
+        let has_one_slot = sent.get_last_slot() == sent.get_first_slot();
         match manifest_match {
+            // Its later records may have another key, and arrive.
+            ManifestMatch::Absent if !has_one_slot && is_key_abandoned(network, key_number) => {
+                self.dequeue_entry(&entry_id)?;
+                self.mark_note_lost(entry_id, SendEvent::KeyAbandoned).map(|()| None)
+            }
             ManifestMatch::Uncertain => {
                 self.dequeue_entry(&entry_id)?;
                 self.mark_note_lost(entry_id, SendEvent::NoReceipt).map(|()| None)
             }
             ManifestMatch::Absent => self.requeue_entry(entry_id).map(|()| None),
             ManifestMatch::Saved(_) | ManifestMatch::Ambiguous => {
-                if sent.get_last_slot() == sent.get_first_slot() {
+                if has_one_slot {
                     self.delete::<UndeliveredNote>(&entry_id)?;
                 }
                 self.accept_entry(entry_id, &sent)

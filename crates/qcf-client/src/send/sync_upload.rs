@@ -229,12 +229,13 @@ impl UploadCall<'_> {
         let (terms, started, end, commit_duration) = upload?;
         let is_late = started.entry.is_some() && end.is_replaced;
         self.record_delay(is_late.then_some(QueueDelay::Storage).or(started.delay));
+        let network = core.get_network();
         let accepted_ids = profile.run_blocking(move |profile| {
             profile.write(|transaction| {
                 commit_duration.map_or(Ok(()), |duration| transaction.put(&duration))?;
                 let accepted_id = transaction.finish_upload(&started, end)?;
                 let resolved =
-                    resolution.map(|(id, result)| transaction.resolve_upload(id, result));
+                    resolution.map(|(id, result)| transaction.resolve_upload(id, result, &network));
                 Ok([accepted_id, resolved.transpose()?.flatten()])
             })
         });

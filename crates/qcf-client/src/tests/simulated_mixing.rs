@@ -101,7 +101,12 @@ impl Simulation {
 
     /// Abandons the key with its unfinished batches. The next key has the same secrets.
     pub fn abandon_key(&self) {
-        for (_, behavior) in self.lock().mixing.batches.values_mut().flatten() {
+        self.abandon_batches(usize::MAX);
+    }
+
+    /// Like [`Self::abandon_key`], if the batches after the first `count` have the next key.
+    pub fn abandon_batches(&self, count: usize) {
+        for (_, behavior) in self.lock().mixing.batches.values_mut().take(count).flatten() {
             *behavior = MixingBehavior::AbandonBatch;
         }
         self.change_parameters(|parameters| parameters.min_key_number += 1);

@@ -81,7 +81,9 @@ async fn each_id_of_a_text_that_was_queued_twice_cancels_it_or_is_too_late() {
     let drafts = ["uploading"; 2].map(create_draft);
     queue(&source, &drafts[0]);
     lose_upload(&simulation, &source).await;
-    assert_eq!(queue(&source, &drafts[1]).draft_id, drafts[0].id);
+    let report = queue(&source, &drafts[1]);
+    assert_eq!(report.draft_id, drafts[0].id);
+    assert!(report.is_uploading && !report.needs_extra_mailbox);
     let result = profile.delete(&drafts[1].id);
     assert!(matches!(result, Err(Error::Input(InputError::DraftAlreadySent { .. }))), "{result:?}");
     assert_eq!(profile.count_queued_notes().unwrap(), 1);
@@ -144,6 +146,22 @@ async fn sync_reports_an_upload_whose_manifests_are_deleted() {
     simulation.advance_time(100 * DAY_MS);
     let upload = run_sync(&source).await.upload.unwrap();
     assert_eq!((upload.queued_count, upload.possibly_lost_ids.len()), (0, 1));
+}
+
+/// journal/bugs/fixed/client/queue-203.md
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_note_whose_first_batch_is_abandoned_does_not_return_to_the_queue() {
+    let simulation = create_simulation();
+    let (source, draft) = (User::new(&simulation), create_draft(&create_long_note()));
+    queue(&source, &draft);
+    simulation.set_mixing_behavior(MixingBehavior::RejectUpload(Rejection::NoQuorum));
+    assert!(!run_sync(&source).await.upload.unwrap().is_confirmed);
+    simulation.set_mixing_behavior(MixingBehavior::Honest);
+    simulation.abandon_batches(1);
+    let upload = sync_later(&simulation, &source).await;
+    assert_eq!((upload.queued_count, upload.possibly_lost_ids.len()), (0, 1));
+    let result = source.get_profile().delete(&draft.id);
+    assert!(matches!(result, Err(Error::Input(InputError::DraftAlreadySent { .. }))), "{result:?}");
 }
 
 /// journal/bugs/fixed/client/upgrade-201.md

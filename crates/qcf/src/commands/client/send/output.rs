@@ -176,11 +176,13 @@ pub fn create_queue_report(
         print_warning(QueueReport::EXTRA_MAILBOX_TEXT);
     }
     let recipient = report.address.as_ref().map_or("the anonymous source", Address::as_str);
-    let text = format!(
+    let waiting_text = format!(
         "Queued for {recipient}. Nothing has left this device.\nOne of the next calls of `qcf sync` sends it, \
          usually the second. `qcf outbox` shows it, and `qcf delete {}` cancels it.",
         format_short_id(&report.draft_id)
     );
+    let text =
+        if report.is_uploading { QueueReport::UPLOADING_TEXT.to_owned() } else { waiting_text };
     let json = json!({
         "outcome": "queued",
         "reason": null,
