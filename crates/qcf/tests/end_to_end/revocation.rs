@@ -49,7 +49,9 @@ fn seized_phone_is_cut_off_and_a_colleague_gets_back_in() {
     let devices = laptop.run(&["devices"]).expect_json(0)["devices"].clone();
     assert_eq!([0, 1, 2].map(|index| devices[index]["is_revoked"].clone()), [false, true, true]);
 
-    phone.run(&["send", COLLEAGUE, "--named", "--note", "it is Ada"]).expect_error(2, "revoked");
+    phone
+        .run(&["send", COLLEAGUE, "--named", "--note", "it is Ada"])
+        .expect_error(2, "keys of this device are revoked");
     let fetch = colleague.run(&["fetch"]).expect_json(0);
     let request = fetch["messages"].as_array().unwrap().last().unwrap();
     assert!(request["sender"].is_null() && request["revoked_sender"] == REPORTER, "{request}");
@@ -96,6 +98,11 @@ fn page_leads_from_an_unknown_device_to_a_confirmed_revocation() {
 
     assert_eq!(thief.run(&["fetch"]).expect_json(5)["key_status"], "revoked");
     TestUi::launch(&thief).get("").expect(200, "Another device revoked this one");
+
+    ui.get("register").expect(200, "Every other device is revoked");
+    thief.register(REPORTER);
+    reporter.run(&["fetch"]).expect_json(0);
+    assert!(!ui.get("register").text.contains("Every other device is revoked"));
 }
 
 #[test]

@@ -6,4 +6,4 @@
 
 **Fix.** The command and the page say that only if the list of devices has no other current one. Otherwise `has_revoked_others` is false, and a warning says to revoke again.
 
-**Test.** None in the repository: a test would have to suspend the process within about a second, which a loaded machine can miss. The model-run script that found it does so, and passes.
+**Test.** `page_leads_from_an_unknown_device_to_a_confirmed_revocation` checks the rule in the page. The command has none: a test would have to suspend the process within about a second, which a loaded machine can miss. The model-run script that found it does so, and passes.

@@ -1,6 +1,6 @@
 //! journal/bugs/fixed/revocation/revocation-follow-ups.md
 
-use qcf_client::{AnsweredReply, FetchOptions};
+use qcf_client::{AnsweredReply, Draft, FetchOptions, Recipient};
 use qcf_crypto::ibe::Ephemeral;
 use qcf_protocol::{
     Digest, Plaintext, Record, RecordKind, Submission,
@@ -111,6 +111,32 @@ fn only_the_answer_to_a_later_reply_proves_the_source_of_a_thread_that_a_revoked
         revoke_others(cluster, &owner).await;
         let [verified, unverified] = fetch_follow_ups(cluster, &owner).await;
         assert_eq!((verified.len(), unverified.len()), (0, 5));
+    });
+}
+
+/// An expected failure: see journal/bugs/open/revocation/clients-206.md.
+#[test]
+#[should_panic(expected = "the follow-up is unverified")]
+fn a_follow_up_that_fills_its_record_proves_its_source() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let ((owner, _), source) = (register_device(cluster).await, cluster.create_user());
+        let id = send_note(cluster, &source, "tip").await.id.unwrap();
+        revoke_others(cluster, &owner).await;
+        cluster.fetch_inbox(&owner).await;
+        let mut rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
+        let text =
+            String::from_iter((0..400).map(|_| rand::RngExt::random_range(&mut rng, '!'..='~')));
+        send_answer(cluster, &owner, &id, "go on").await;
+        let reply_id = fetch_last_message(cluster, &source).await.id;
+        let measure_note = |length: usize| {
+            let draft = Draft::new(Recipient::SenderOf { request_id: reply_id }, &text[..length]);
+            source.get_profile().measure_draft(&draft).unwrap().record_count
+        };
+        let length = (200..400).rfind(|&length| measure_note(length) == Some(1)).unwrap();
+        send_answer(cluster, &source, &reply_id, &text[..length]).await;
+        let [verified, unverified] = fetch_follow_ups(cluster, &owner).await;
+        assert_eq!(verified.len() + unverified.len(), 1);
+        assert!(unverified.is_empty(), "the follow-up is unverified");
     });
 }
 

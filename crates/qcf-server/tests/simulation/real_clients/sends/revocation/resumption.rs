@@ -99,6 +99,17 @@ fn a_repeated_revocation_cuts_off_a_device_that_registered_after_the_interruptio
     });
 }
 
+/// An expected failure: see journal/bugs/open/revocation/desk-205.md.
+#[test]
+#[should_panic(expected = "the repeated call needs new codes")]
+fn a_revocation_that_stops_after_its_block_continues_with_its_codes() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let owner = interrupt_revocation(cluster, REVOCATION_STEPS[2]).await;
+        let result = resume_without_mail(cluster, &owner, create_revoking_options()).await;
+        assert!(result.is_ok(), "the repeated call needs new codes");
+    });
+}
+
 #[test]
 fn a_server_that_is_first_asked_after_the_block_replaces_one_that_withholds_its_shares() {
     Setup::for_mixing(4).run(async |cluster| {
