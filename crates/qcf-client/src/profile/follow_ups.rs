@@ -45,23 +45,21 @@ impl Message {
     pub(crate) fn get_log_position(&self) -> LogPosition {
         LogPosition { log: self.log, position: self.position, time_ms: self.time_ms }
     }
-
-    fn precedes(&self, other: &Self) -> bool {
-        self.get_log_position().precedes(other.get_log_position())
-    }
-}
-
-impl LogPosition {
-    /// An address that is listed as a desk has two logs in that period, which only the slots order.
-    pub fn precedes(self, other: Self) -> bool {
-        match self.log.period == other.log.period && self.log != other.log {
-            true => (self.time_ms, self.log) < (other.time_ms, other.log),
-            false => self < other,
-        }
-    }
 }
 
 impl Transaction<'_> {
+    /// Orders two requests of one thread. An address that is listed as a desk has two logs in that period,
+    /// which only the slots order. Those of the last hour share one time, so the thread's own request is
+    /// first among them.
+    pub(super) fn precedes(&self, entry: &InboxEntry, other: &InboxEntry) -> StorageResult<bool> {
+        let (left, right) = (entry.message.get_log_position(), other.message.get_log_position());
+        if left.log.period != right.log.period || left.log == right.log {
+            return Ok(left < right);
+        }
+        Ok((left.time_ms, self.claims_thread(entry)?, left.log)
+            < (right.time_ms, self.claims_thread(other)?, right.log))
+    }
+
     /// Returns whether `entry` carries the token of a thread, and is not that thread's first request.
     /// Anyone can send a token of her choice, so this alone proves nothing.
     pub(crate) fn claims_thread(&self, entry: &InboxEntry) -> StorageResult<bool> {
@@ -77,19 +75,22 @@ impl Transaction<'_> {
 
     /// Returns whether `entry` claims a thread of which the inbox holds an earlier request.
     pub(super) fn is_follow_up(&self, entry: &InboxEntry) -> StorageResult<bool> {
-        let is_earlier = |it: &InboxEntry| it.message.precedes(&entry.message);
-        Ok(self.list_thread_start(&entry.message)?.iter().any(is_earlier)
-            && self.claims_thread(entry)?)
+        for other in self.list_thread_start(entry)? {
+            if self.precedes(&other, entry)? {
+                return self.claims_thread(entry);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn has_request_of_thread(&self, thread_id: &Digest) -> StorageResult<bool> {
         Ok(self.find_first_request(thread_id)?.is_some())
     }
 
-    /// Marks the stored follow-ups that `message` precedes, and that arrived without such a request.
-    pub(super) fn prove_later_follow_ups(&self, message: &Message) -> StorageResult<()> {
-        for later in self.list_thread_start(message)? {
-            if message.precedes(&later.message)
+    /// Marks the stored follow-ups that `entry` precedes, and that arrived without such a request.
+    pub(super) fn prove_later_follow_ups(&self, entry: &InboxEntry) -> StorageResult<()> {
+        for later in self.list_thread_start(entry)? {
+            if self.precedes(entry, &later)?
                 && !later.message.is_follow_up
                 && self.claims_thread(&later)?
             {
@@ -99,16 +100,17 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Returns the stored requests of the thread of `message`, or only the first of them to arrive if
-    /// that precedes `message`. So a thread that arrives in order costs one read for each message.
-    fn list_thread_start(&self, message: &Message) -> StorageResult<Vec<InboxEntry>> {
+    /// Returns the stored requests of the thread of `entry`, or only the first of them to arrive if
+    /// that precedes `entry`. So a thread that arrives in order costs one read for each message.
+    fn list_thread_start(&self, entry: &InboxEntry) -> StorageResult<Vec<InboxEntry>> {
+        let message = &entry.message;
         let (MessageKind::Request { .. }, Some(thread_id)) = (&message.kind, &message.thread_id)
         else {
             return Ok(Vec::new());
         };
         let Some(first) = self.find_first_request(thread_id)? else { return Ok(Vec::new()) };
         let entries = self.scan_entries(&[first], |_, entry| Some(entry))?;
-        if entries.iter().all(|it| it.message.precedes(message)) {
+        if entries.first().map_or(Ok(true), |first| self.precedes(first, entry))? {
             return Ok(entries);
         }
         let summaries =

@@ -140,22 +140,21 @@ impl Transaction<'_> {
                 secret_thread_ids.insert(message.thread_id);
             }
         }
-        let mut start_positions = HashMap::new();
-        for InboxEntry { message, .. } in requests {
-            let position = message.get_log_position();
-            let start = start_positions.entry(message.thread_id).or_insert(position);
-            if position.precedes(*start) {
-                *start = position;
+        let mut first_requests = HashMap::new();
+        for request in requests {
+            let first = first_requests.entry(request.message.thread_id).or_insert(request);
+            if self.precedes(request, first)? {
+                *first = request;
             }
         }
         let mut verified_ids = HashSet::new();
-        for InboxEntry { message, .. } in requests {
+        for request @ InboxEntry { message, .. } in requests {
             let reply = match answered_replies.get(&message.id) {
                 Some(AnsweredReply::Own(id)) => self.get::<ReplyGeneration>(id)?,
                 _ => None,
             };
             let is_first = !message.is_follow_up
-                && !start_positions[&message.thread_id].precedes(message.get_log_position());
+                && !self.precedes(first_requests[&message.thread_id], request)?;
             let is_verified = generation.is_none()
                 || secret_thread_ids.contains(&message.thread_id)
                 || reply.is_some_and(|it| {

@@ -394,7 +394,7 @@ impl Transaction<'_> {
             self.store_device_generation(device.id, entry.device_generation)?;
         }
         self.record_answered_reply(&entry.message)?;
-        self.prove_later_follow_ups(&entry.message)?;
+        self.prove_later_follow_ups(entry)?;
         self.append_entry(entry, Marks::default())
     }
 }

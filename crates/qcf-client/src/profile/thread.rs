@@ -125,7 +125,12 @@ impl Profile {
         let nodes = self.read(|transaction| {
             let summaries = transaction.select_thread_summaries(thread_id)?;
             let mut messages = transaction.load_messages(&summaries)?;
-            messages.sort_by_key(Message::get_log_position);
+            // Among equal times, the thread's own request is first, in whichever log of a desk it lies.
+            let is_first = |it: &Message| {
+                matches!(it.kind, super::MessageKind::Request { .. })
+                    && !(it.is_follow_up || it.is_unverified_follow_up)
+            };
+            messages.sort_by_key(|it| (it.log.period, !is_first(it), it.get_log_position()));
             let mut nodes = transaction.list_sent_nodes(thread_id)?;
             for message in messages {
                 let last_sent_id =

@@ -273,6 +273,32 @@ async fn a_follow_up_is_recognized_across_a_listing_and_its_withdrawal() {
     }
 }
 
+/// journal/bugs/fixed/client/desk-108.md
+#[tokio::test(start_paused = true)]
+async fn a_follow_up_in_the_last_hour_follows_its_request_across_a_withdrawal() {
+    let simulation = Simulation::with_slots(4, 60);
+    set_time(&simulation, 2 * PERIOD_MS - HOUR_MS / 2);
+    let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    set_listed(&simulation, true);
+    let id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+    let thread_id = ada.fetch_fresh().await.messages[0].thread_id.unwrap();
+    let _ = ada.reply(&id, &create_note("who?")).await.unwrap();
+    let reply_id = source.fetch_fresh().await.messages[0].id;
+    set_listed(&simulation, false);
+    let _ = source.reply(&reply_id, &create_note("an insider")).await.unwrap();
+    for device in [ada, User::register(&simulation, &get_ada())] {
+        fetch_completely(&device).await;
+        let thread = device.get_profile().list_thread(&thread_id).unwrap();
+        let [crate::ThreadEntry::Received(first), .., crate::ThreadEntry::Received(last)] =
+            &thread[..]
+        else {
+            panic!("{thread:?}");
+        };
+        assert_eq!((first.id, last.is_follow_up), (id, true));
+        assert!(first.time_ms == last.time_ms && first.log > last.log);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_note_whose_parts_lie_in_both_mailboxes_of_a_new_desk_arrives_whole() {
     let simulation = create_simulation();
