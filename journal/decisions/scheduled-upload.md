@@ -54,8 +54,8 @@ The terms say in which slots the rules have room. Without that, a full backlog w
 It also chooses the size and time of its answer, which the relay and the watcher see. So no client can keep it from telling them. It can use the next sync for that too: [liarsync-2](../bugs/open/client/liarsync-2.md).
 
 **The public log.** A sync's sender gets a proof that a block has her envelopes, and every server sees that block. If nobody else's envelope appears in that second, it is hers. Holding no longer creates such a second, but a quiet
-network has them, and a relay can drop the uploads that pass through it. The same holds for leaders that omit one envelope for a whole hold: the syncs that waited at its server are the suspects, and on a quiet network that may be one.
-Only padding that enters blocks would remove this.
+network has them, and a relay can drop the uploads that pass through it.
+Only padding that enters blocks would remove this. Leaders that omit an envelope for a whole hold narrow it down further, which is [omit-2](../bugs/open/server/omit-2.md).
 
 ## Costs
 

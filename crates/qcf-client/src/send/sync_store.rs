@@ -10,7 +10,6 @@ use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::{
     Digest, Network,
     mixing::{Manifest, ManifestMatch, ManifestProgress, MixingSlot, SentSubmission, SlotKey},
-    note::MAX_PART_COUNT,
 };
 use tokio::time::Instant;
 
@@ -39,6 +38,10 @@ pub(super) struct UnconfirmedUpload {
     entry_id: Option<Digest>,
     pub progress: ManifestProgress,
 }
+
+/// The numbers of the slots that the last [`UnconfirmedUpload`] could take, each with that of its key.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct UploadKeys(Vec<(u64, u64)>);
 
 /// The number of the beacon of the last sync, for which it may have left work.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -98,6 +101,13 @@ pub(super) enum SlotResult {
 
 impl Entry for UnconfirmedUpload {
     const TABLE: &'static str = "unconfirmed_upload";
+    type Key = ();
+
+    fn get_key(&self) {}
+}
+
+impl Entry for UploadKeys {
+    const TABLE: &'static str = "upload_keys";
     type Key = ();
 
     fn get_key(&self) {}
@@ -178,11 +188,10 @@ impl Transaction<'_> {
         self.check_undelivered_notes(network, terms.terms.get_first_unfinished_slot())?;
         let (mut started, slot) = (StartedUpload::default(), terms.slot_keys[0].slot);
         let earlier = self.get::<UnconfirmedUpload>(&())?;
-        // The server's verdict covers only these slots, and padding may stand for the longest note.
-        let can_repeat = |it: &UnconfirmedUpload| {
-            it.slot.number == slot.number && terms.slot_keys.len() == MAX_PART_COUNT
-        };
-        if self.is_locked(&self.get_upload_lock_id())? || !earlier.as_ref().is_none_or(can_repeat) {
+        // The server's verdict covers only these keys, and padding may stand for a note under all of its own.
+        let keys = Vec::from_iter(terms.slot_keys.iter().map(|it| (it.slot.number, it.key_number)));
+        let can_repeat = self.get(&())?.is_some_and(|UploadKeys(it)| keys.starts_with(&it));
+        if self.is_locked(&self.get_upload_lock_id())? || (earlier.is_some() && !can_repeat) {
             started.delay = Some(QueueDelay::EarlierUpload);
             return Ok(started);
         }
@@ -193,6 +202,7 @@ impl Transaction<'_> {
                 (earlier.slot, earlier.entry_id)
             }
             None => {
+                self.put(&UploadKeys(keys))?;
                 let sealed = self.seal_next_note(client, terms)?;
                 started.delay = sealed.err();
                 (slot, sealed.unwrap_or_default())

@@ -260,15 +260,19 @@ async fn note_stays_queued_while_the_backlog_is_full_and_needs_no_manifest() {
     assert!(!simulation.take_calls().iter().any(Call::is_collection));
 }
 
-/// A server would refuse the repeat of a long note, and confirm that of padding.
+/// A server would refuse the repeat of a note, and confirm that of padding. See
+/// journal/bugs/fixed/client/queue-204.md.
 #[tokio::test(start_paused = true)]
-async fn lost_upload_is_not_repeated_while_a_later_slot_is_full() {
-    let simulation = create_simulation();
-    for user in &create_reader_and_source(&simulation).await {
-        simulation.lock().mixing.first_full_slot = None;
+async fn lost_upload_is_not_repeated_while_a_later_slot_is_full_or_its_key_is_abandoned() {
+    for (user_index, is_abandoned) in [(0, false), (1, false), (0, true), (1, true)] {
+        let simulation = create_simulation();
+        let user = &create_reader_and_source(&simulation).await[user_index];
         lose_upload(&simulation, user).await;
         let slot = find_upload(&simulation.take_calls()).slots.start;
-        simulation.lock().mixing.first_full_slot = Some(slot + 1);
+        match is_abandoned {
+            true => simulation.abandon_key(),
+            false => simulation.lock().mixing.first_full_slot = Some(slot + 1),
+        }
         run_sync(user).await;
         assert_eq!(find_upload(&simulation.take_calls()).submission, None);
         sync_later(&simulation, user).await;

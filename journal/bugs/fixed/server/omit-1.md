@@ -8,6 +8,6 @@
 
 **Wrong guess.** That this suffices. An unaccepted note needs the manifests in the next sync, and padding did not. So an upload is confirmed only if no envelope that its server had at the release is still waiting.
 
-**Cost and limit.** Such leaders make all syncs that waited at that server download manifests. Those are the suspects, and on a quiet network they are as few as the public log leaves. See [scheduled-upload](../../../decisions/scheduled-upload.md).
+**Cost and limit.** Such leaders make all syncs that waited at that server download manifests. That leaves [omit-2](../../open/server/omit-2.md). See [scheduled-upload](../../../decisions/scheduled-upload.md).
 
 **Test.** `leaders_that_omit_envelopes_for_longer_than_the_hold_delay_no_answer`, in the simulation, which was an expected failure. It now compares the verdicts too.

@@ -8,6 +8,6 @@
 
 **Cost.** A short note waits while the backlog has room for fewer than five envelopes. [scheduled-upload](../../../decisions/scheduled-upload.md) has the rest.
 
-**The same mistake elsewhere.** The repeat of a lost long note could meet a full later slot that the verdict did not cover. An upload is now repeated only if the terms offer all four slots.
+**The same mistake elsewhere.** The repeat of a lost long note could meet a full later slot that the verdict did not cover. [queue-204](../client/queue-204.md) has the rule for repeats.
 
-**Tests.** `note_stays_queued_while_the_backlog_is_full_and_needs_no_manifest`, `lost_upload_is_not_repeated_while_a_later_slot_is_full`, `rules_that_refuse_a_note_leave_padding_unsettled_too` in the simulation, and `no_answer_changes_the_calls_of_a_sync_or_its_end`.
+**Tests.** `note_stays_queued_while_the_backlog_is_full_and_needs_no_manifest`, `rules_that_refuse_a_note_leave_padding_unsettled_too` in the simulation, and `no_answer_changes_the_calls_of_a_sync_or_its_end`.

@@ -8,6 +8,6 @@ asked another server. Padding always ended at the first.
 **Fix.** After a refusal that can end, the server submits the envelopes again once a block has taken its nonce. That block is later than any terms, and padding waits for it too.
 Submitting only then would have cost every note a block of the [hold](../../../decisions/one-sync-shape.md#the-hold).
 
-**Test.** `server_that_lags_behind_the_terms_accepts_a_note_when_it_answers_padding`, in the simulation. Without the fix the server refused the note.
+**Test.** Now `server_that_lags_answers_a_note_like_padding_and_accepts_it_after_its_own_terms`, in the simulation. Without the fix the server refused the note.
 
-**Limit.** A full backlog still refuses only notes. Refusing padding too would make every phone ask further servers, and then download manifests, just when the servers are overloaded.
+**Limit,** until [refuse-1](refuse-1.md) replaced this fix. A full backlog still refused only notes. Refusing padding too would make every phone ask further servers, and then download manifests, just when the servers are overloaded.

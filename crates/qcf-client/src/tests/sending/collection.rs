@@ -166,6 +166,7 @@ async fn sync_leaves_the_receipt_of_silent_servers_to_the_next_call() {
     let start = Instant::now();
     User::new(&simulation).sync(&FetchOptions::default()).await.unwrap();
     let duration_without_receipt = start.elapsed();
+    assert!(duration_without_receipt < Duration::from_millis(7500), "{duration_without_receipt:?}");
     let due_ms = send_without_waiting(&user).await.receipt_due_ms.unwrap();
     simulation.lock().ledger.time_ms = due_ms;
     simulation.set_mixing_behavior(MixingBehavior::StallCollection);

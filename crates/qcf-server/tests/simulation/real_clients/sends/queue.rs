@@ -7,7 +7,9 @@ use qcf_client::FetchOptions;
 use qcf_protocol::{
     Nonce, Response,
     constants::{UPLOAD_RESPONSE_SIZE, UPLOAD_SIZE},
-    mixing::{EnvelopeSubmission, MixingResponse, PaddedUpload, TermsRequest, UploadAnswer},
+    mixing::{
+        EnvelopeSubmission, MixingResponse, PaddedUpload, SendTerms, TermsRequest, UploadAnswer,
+    },
 };
 use qcf_server::ReplicaHandle;
 use qcf_store::fault_injection::PowerLoss;
@@ -89,11 +91,15 @@ fn a_large_roster_with_a_short_round_trip_answers_an_upload() {
     });
 }
 
-/// Returns an upload of `submission` with the usual schedule, from new terms of `replica`.
-async fn schedule_upload(replica: &ReplicaHandle, submission: EnvelopeSubmission) -> PaddedUpload {
+async fn get_terms(replica: &ReplicaHandle) -> SendTerms {
     let request =
         TermsRequest { nonce: Nonce([7; 32]), revocation_start: 0, max_revocation_count: 0 };
-    let terms = replica.get_send_terms(request).await.unwrap();
+    replica.get_send_terms(request).await.unwrap()
+}
+
+/// Returns an upload of `submission` with the usual schedule, from new terms of `replica`.
+async fn schedule_upload(replica: &ReplicaHandle, submission: EnvelopeSubmission) -> PaddedUpload {
+    let terms = get_terms(replica).await;
     let slot = submission.envelopes[0].slot;
     PaddedUpload {
         release_ms: terms.offer.clock_ms + RELEASE_DELAY.as_millis() as u64,
@@ -118,10 +124,13 @@ async fn upload_beside_padding(replica: &ReplicaHandle, upload: PaddedUpload) ->
 }
 
 /// Uploads once in each three round trips, for about 12 rotations of the leaders. Two of the seven omit
-/// envelopes, and propose as late as they can. Returns the number of notes that are not accepted in time.
-fn upload_under_omitting_leaders(round_trip: Duration) -> usize {
+/// envelopes, and propose as late as they can. Each answer must come at the time that its upload has named.
+///
+/// Returns the number of notes that are not accepted by then, and of those beside which padding is settled at a
+/// server that gets no notes.
+fn upload_under_omitting_leaders(round_trip: Duration) -> (usize, usize) {
     const UPLOAD_COUNT: u32 = 64;
-    let late_count = Mutex::new(0);
+    let counts = Mutex::new((0, 0));
     Setup { slot_s: 3600, ..Setup::for_mixing(7) }.run(async |cluster| {
         let terms = cluster.get_send_terms().await;
         let slot = terms.get_open_slots(&cluster.network).start;
@@ -132,50 +141,90 @@ fn upload_under_omitting_leaders(round_trip: Duration) -> usize {
         (0..2).for_each(|server| cluster.add_attack(server, attack));
         let uploads = Vec::from_iter((0..UPLOAD_COUNT).map(|index| {
             let submission = cluster.create_send(&terms, &[slot]).submission;
-            let replica = cluster.get_replica(2 + index as usize % 5).unwrap().clone();
+            let replica = cluster.get_replica(2 + index as usize % 4).unwrap().clone();
+            let quiet_replica = cluster.get_replica(6).unwrap().clone();
             async move {
                 sleep(round_trip * 3 * index).await;
-                let upload = schedule_upload(&replica, submission).await;
-                let answer = upload_beside_padding(&replica, upload).await;
-                answer.acceptance.is_none()
+                let padding = async {
+                    let upload = schedule_upload(&quiet_replica, submission.clone()).await;
+                    quiet_replica.answer_upload(PaddedUpload { submission: None, ..upload }).await
+                };
+                let note = async {
+                    let upload = schedule_upload(&replica, submission.clone()).await;
+                    let end = Instant::now()
+                        + RELEASE_DELAY
+                        + Duration::from_millis(upload.hold_ms.into());
+                    let answer = upload_beside_padding(&replica, upload).await;
+                    assert_eq!(Instant::now(), end, "the time of the answer shows the note");
+                    answer.acceptance.is_none()
+                };
+                let (is_late, padding_answer) = tokio::join!(note, padding);
+                (is_late, is_late && padding_answer.is_settled)
             }
         }));
         let results = cluster.run_client(TIMEOUT_MS, join_all(uploads)).await;
-        *late_count.lock() = results.iter().filter(|is_late| **is_late).count();
+        *counts.lock() =
+            (results.iter().filter(|it| it.0).count(), results.iter().filter(|it| it.1).count());
     });
-    late_count.into_inner()
+    counts.into_inner()
 }
 
 /// journal/bugs/fixed/server/sync-3.md
 #[test]
 fn leaders_that_omit_envelopes_delay_no_answer_to_an_upload() {
-    assert_eq!(upload_under_omitting_leaders(Duration::from_millis(100)), 0);
+    assert_eq!(upload_under_omitting_leaders(Duration::from_millis(100)), (0, 0));
 }
 
 /// journal/bugs/fixed/server/omit-1.md
 #[test]
 fn leaders_that_omit_envelopes_for_longer_than_the_hold_delay_no_answer() {
-    let late_count = upload_under_omitting_leaders(Duration::from_millis(500));
+    let (late_count, _) = upload_under_omitting_leaders(Duration::from_millis(500));
     assert!(late_count > 0, "the leaders have kept no note out for the whole hold");
+}
+
+/// An expected failure: see journal/bugs/open/server/omit-2.md.
+#[test]
+#[should_panic(expected = "only the note's server leaves its uploads unsettled")]
+fn leaders_that_omit_envelopes_for_longer_than_the_hold_unsettle_padding_at_every_server() {
+    let (_, shown_count) = upload_under_omitting_leaders(Duration::from_millis(250));
+    assert_eq!(shown_count, 0, "only the note's server leaves its uploads unsettled");
 }
 
 /// journal/bugs/fixed/server/sync-4.md
 #[test]
-fn server_that_has_lagged_offers_the_latest_slots_and_accepts_a_note_when_it_answers_padding() {
+fn server_that_lags_answers_a_note_like_padding_and_accepts_it_after_its_own_terms() {
     Setup { slot_s: 2, ..Setup::for_mixing(4) }.run(async |cluster| {
         cluster.get_send_terms().await;
         cluster.wait_for_members().await;
+        let replica = cluster.get_replica(3).unwrap().clone();
+        let get_clock = async { (get_terms(&replica).await.offer.clock_ms, Instant::now()) };
+        let (clock_ms, clock_time) = cluster.run_client(TIMEOUT_MS, get_clock).await;
         let links = (0..3).flat_map(|server| [(server, 3), (3, server)]);
         cluster.peers.lock().conditions.cut_links.extend(links);
         cluster.run_for(3000).await;
         let terms = cluster.get_send_terms().await;
         let slot = terms.get_open_slots(&cluster.network).end - 1;
         let submission = cluster.create_send(&terms, &[slot]).submission;
-        let replica = cluster.get_replica(3).unwrap().clone();
         let time_ms = replica.get_serving_tip().unwrap().checkpoint.header.time_ms;
         assert!(!cluster.network.get_open_slots(time_ms).contains(&slot));
-        cluster.peers.lock().conditions.cut_links.clear();
+        let (peers, epoch) = (cluster.peers.clone(), cluster.network.get_config().epoch);
         let upload = async {
+            // A client sends no upload to a server that lags behind its terms, and it would show nothing.
+            let upload = PaddedUpload {
+                release_ms: clock_ms + clock_time.elapsed().as_millis() as u64 + 10,
+                hold_ms: 2000,
+                epoch,
+                slots: slot..slot + 1,
+                submission: Some(submission.clone()),
+            };
+            assert!(!upload_beside_padding(&replica, upload).await.is_settled);
+            // The request for the terms reaches the server while it lags.
+            let heal_links = async {
+                sleep(Duration::from_millis(500)).await;
+                peers.lock().conditions.cut_links.clear();
+            };
+            let (terms, ()) = tokio::join!(get_terms(&replica), heal_links);
+            assert!(terms.offer.slots.contains(&slot));
             upload_beside_padding(&replica, schedule_upload(&replica, submission).await).await
         };
         assert!(cluster.run_client(TIMEOUT_MS, upload).await.is_settled);
