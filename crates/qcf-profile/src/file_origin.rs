@@ -15,7 +15,7 @@ use rustix::fs::{XattrFlags, listxattr, removexattr, setxattr};
 
 use crate::{FILE_NAME, StorageResult, Transaction};
 
-/// The counter follows. It is in the name, since a restore overwrites the value of an attribute and removes none.
+/// The counter follows. It is in the name, since `cp -a` overwrites the value of an attribute and removes none.
 const ATTRIBUTE_PREFIX: &str = "user.counter.";
 const MAX_ATTRIBUTE_LIST_SIZE: usize = 4096;
 

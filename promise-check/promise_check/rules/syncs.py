@@ -88,11 +88,10 @@ def check_shapes(history: History, verdict: Verdict) -> None:
         if (
             sync.is_killed
             or "error" in sync.output
-            or sync.output["upload"] is None
             or sync.profile in interrupted_profiles
         ):
             interrupted_profiles.add(sync.profile)
-        elif sync.output["upload"]["accepted_ids"]:
+        elif sync.output["upload"] and sync.output["upload"]["accepted_ids"]:
             groups["sends a note"].append(sync)
         elif queued_s.get(sync.profile, math.inf) < sync.start_s:
             groups["awaits a reply"].append(sync)

@@ -246,6 +246,7 @@ impl Transaction<'_> {
     ) -> StorageResult<SendAttempt> {
         self.store_edit(draft)?;
         self.delete_unsent_copies(draft)?;
+        self.supersede_uploading_copy(draft)?;
         self.mark_send_started(draft.id)?;
         self.start_attempt(profile, draft.id)
     }

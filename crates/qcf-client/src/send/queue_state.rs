@@ -51,6 +51,8 @@ enum StoredCause {
     DeviceRevoked,
     ProfileCopied,
     WorkTooSlow,
+    /// Another draft with its text was sent during its upload, so it never becomes a draft again.
+    SentDirectly,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -134,6 +136,7 @@ impl Transaction<'_> {
         };
         Ok(Some(QueueState::Rejected(match cause {
             StoredCause::Edited => return Ok(Some(QueueState::Edited)),
+            StoredCause::SentDirectly => return Ok(None),
             StoredCause::InvalidDraft => {
                 self.check_draft(&draft, true)?.err().unwrap_or(InputError::DraftRejected)
             }
@@ -197,6 +200,7 @@ impl Transaction<'_> {
         self.store_edit(draft)?;
         self.delete_unsent_copies(draft)?;
         self.clear_send_marks(&draft.id)?;
+        self.reset_work_delay(&draft.id)?;
         self.delete::<DequeuedNote>(&draft.id)?;
         self.put(&QueuedNote(draft.id)).map(|()| draft.id)
     }
@@ -230,10 +234,22 @@ impl Transaction<'_> {
         self.put(&DequeuedNote { draft_id, cause: error.into() })
     }
 
+    /// Keeps a note with the text of `draft`, which is sent directly, from returning to the queue.
+    pub(super) fn supersede_uploading_copy(&self, draft: &Draft) -> StorageResult<()> {
+        for copy in self.list_uploading_drafts()?.iter().filter(|it| it.has_same_text(draft)) {
+            self.put(&DequeuedNote { draft_id: copy.id, cause: StoredCause::SentDirectly })?;
+            self.claim_queue()?;
+        }
+        Ok(())
+    }
+
     /// Makes the note of entry `id`, which will never appear, a queued draft again.
     pub(super) fn requeue_entry(&self, id: Digest) -> StorageResult<()> {
         let Some(draft_id) = self.revert_entry(&id)? else { return Ok(()) };
         match self.get::<DequeuedNote>(&draft_id)? {
+            Some(DequeuedNote { cause: StoredCause::SentDirectly, .. }) => {
+                self.replace_draft_with_tombstone(draft_id)
+            }
             Some(_) => self.delete::<QueuedNote>(&draft_id).map(drop),
             None => self.clear_send_marks(&draft_id),
         }

@@ -72,6 +72,14 @@ impl Transaction<'_> {
         self.delete::<StoredWork>(&()).map(|_| Ok(None))
     }
 
+    /// A draft that is queued again may be shorter, or get a larger time budget.
+    pub(super) fn reset_work_delay(&self, draft_id: &Digest) -> StorageResult<()> {
+        if self.get::<WorkDelay>(&())?.is_some_and(|delay| delay.draft_id == *draft_id) {
+            self.delete::<WorkDelay>(&())?;
+        }
+        Ok(())
+    }
+
     /// Returns whether the work of the draft is too slow.
     fn record_work_delay(&self, draft_id: Digest, time_ms: u64) -> StorageResult<bool> {
         let stored = self.get::<WorkDelay>(&())?.filter(|delay| delay.draft_id == draft_id);

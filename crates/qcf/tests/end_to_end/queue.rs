@@ -106,7 +106,10 @@ fn sync_beyond_its_time_budget_reports_no_state_of_the_queue() {
     holder.wait().unwrap();
     // An overloaded machine can also miss the timeout of the last read, which is an error.
     let result: Value = serde_json::from_str(&sync.stdout).unwrap();
-    assert_eq!((&result["upload"], &result["stands_out"]), (&Value::Null, &Value::Null));
+    if !sync.stdout.contains("the disk did not answer within the time budget") {
+        let fields = (result.get("upload"), result.get("stands_out"));
+        assert_eq!(fields, (Some(&Value::Null), Some(&Value::Null)), "{result}");
+    }
 }
 
 /// journal/bugs/fixed/client/history-107.md

@@ -6,7 +6,7 @@ as queue-202: the reporter got the note twice.
 **Cause.** A profile recognizes a copy by the identity of its file and by a counter in the file's extended attributes. Three copies lack both signs:
 
 - a snapshot of the file system or of a virtual machine, which restores both;
-- a backup that overwrites the file on a file system without extended attributes;
+- a backup that overwrites the file and its extended attributes, as `rsync -X --inplace` did in queue-208, or on a file system without them;
 - a backup that 0dcaf61f wrote, which has recorded no identity, and is restored as a new file.
 
 If the copy also has stored work that is still valid, its envelope repeats a secret.

@@ -31,6 +31,8 @@ enum Expectation {
     Withdrawn,
     /// Its entry was deleted, or the profile has been restored since it was queued.
     AtMostOnce,
+    /// Like `Withdrawn`, but a restore may have made it a rejected draft.
+    RestoredWithdrawn,
 }
 
 /// One text, with every draft under which the user has queued it.
@@ -196,8 +198,14 @@ impl Model {
             fs::rename(&path, path.with_file_name(Draft::generate_id().to_string())).unwrap();
         }
         fs::write(path, backup).unwrap();
-        // It undoes cancellations too.
-        self.notes.iter_mut().for_each(|note| note.expectation = Expectation::AtMostOnce);
+        for note in &mut self.notes {
+            note.expectation = match note.expectation {
+                Expectation::Withdrawn | Expectation::RestoredWithdrawn => {
+                    Expectation::RestoredWithdrawn
+                }
+                _ => Expectation::AtMostOnce,
+            };
+        }
     }
 
     /// Checks that the reported queue is true, and that each note is in exactly one state.
@@ -213,7 +221,9 @@ impl Model {
             match expectation {
                 Expectation::Delivered => assert_eq!(count, 1, "{text}: {upload:?}"),
                 Expectation::Withdrawn => assert_eq!(count, 0, "{text}: {upload:?}"),
-                Expectation::AtMostOnce => assert!(count <= 1, "{text}: {upload:?}"),
+                Expectation::AtMostOnce | Expectation::RestoredWithdrawn => {
+                    assert!(count <= 1, "{text}: {upload:?}")
+                }
             }
         }
     }
@@ -252,7 +262,9 @@ impl Model {
                 Expectation::Delivered if !reported_texts.contains(text) => {
                     assert_eq!(count, 1, "{text}")
                 }
-                Expectation::Withdrawn => assert_eq!((count, has_backup), (0, false), "{text}"),
+                Expectation::Withdrawn | Expectation::RestoredWithdrawn => {
+                    assert_eq!((count, has_backup), (0, false), "{text}")
+                }
                 _ => assert!(count <= 1, "{text}"),
             }
         }

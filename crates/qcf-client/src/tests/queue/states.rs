@@ -148,6 +148,43 @@ async fn sync_reports_an_upload_whose_manifests_are_deleted() {
     assert_eq!((upload.queued_count, upload.possibly_lost_ids.len()), (0, 1));
 }
 
+/// journal/bugs/fixed/client/queue-207.md
+#[tokio::test(start_paused = true)]
+async fn lost_upload_does_not_return_to_the_queue_once_its_text_is_sent_directly() {
+    let simulation = create_simulation();
+    let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    queue(&source, &create_draft("once"));
+    lose_upload(&simulation, &source).await;
+    let _ = source.send_saved(&get_ada(), "once").await;
+    empty_queue(&simulation, &source).await;
+    assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
+    assert!(source.get_profile().list_drafts().unwrap().is_empty());
+}
+
+/// journal/bugs/fixed/client/queue-206.md
+#[tokio::test(start_paused = true)]
+async fn shortened_note_does_not_count_as_slow() {
+    let simulation = create_costly_simulation();
+    let (source, draft) = (User::new(&simulation), create_draft(&create_long_note()));
+    queue(&source, &draft);
+    for _ in 0..7 {
+        sync_later(&simulation, &source).await;
+        source.get_profile().erase_stored_work();
+    }
+    queue(&source, &Draft { note: "short".into(), ..draft });
+    assert_eq!(sync_later(&simulation, &source).await.delay, Some(QueueDelay::Work));
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_queue_sends_a_note_in_each_sync() {
+    let simulation = create_costly_simulation();
+    let source = User::new(&simulation);
+    (0..6).for_each(|index| drop(queue(&source, &create_draft(&index.to_string()))));
+    for expected_count in (0..=6).rev() {
+        assert_eq!(sync_later(&simulation, &source).await.queued_count, expected_count);
+    }
+}
+
 /// journal/bugs/fixed/client/queue-203.md
 #[tokio::test(start_paused = true)]
 async fn unconfirmed_note_whose_first_batch_is_abandoned_does_not_return_to_the_queue() {
