@@ -273,6 +273,38 @@ async fn a_follow_up_is_recognized_across_a_listing_and_its_withdrawal() {
     }
 }
 
+/// journal/bugs/open/client/desk-107.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the watch listed a follow-up as a new request")]
+async fn a_watch_lists_a_follow_up_as_one_whichever_mailbox_it_polls_first() {
+    let simulation = create_simulation();
+    let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    let id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+    ada.fetch_fresh().await;
+    let _ = ada.reply(&id, &create_note("who?")).await.unwrap();
+    let reply_id = source.fetch_fresh().await.messages[0].id;
+    set_listed(&simulation, true);
+    let _ = source.reply(&reply_id, &create_note("an insider")).await.unwrap();
+    for _ in 0..32 {
+        let device = User::new(&simulation);
+        let credential = simulation.issue_credential(&get_ada());
+        let network = simulation.lock().ledger.network.clone();
+        device.get_profile().store_credential(&network, &credential).unwrap();
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let watch = device.watch(Duration::from_secs(60), |event| {
+            let WatchEvent::Messages(messages) = event else { return };
+            for message in messages.iter().filter(|it| it.id != id) {
+                sender.send(message.is_follow_up).unwrap();
+            }
+        });
+        let is_follow_up = tokio::select! {
+            Err(error) = watch => panic!("{error}"),
+            is_follow_up = receiver.recv() => is_follow_up.unwrap(),
+        };
+        assert!(is_follow_up, "the watch listed a follow-up as a new request");
+    }
+}
+
 /// journal/bugs/fixed/client/desk-108.md
 #[tokio::test(start_paused = true)]
 async fn a_follow_up_in_the_last_hour_follows_its_request_across_a_withdrawal() {
