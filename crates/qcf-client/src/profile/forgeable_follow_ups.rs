@@ -13,6 +13,7 @@ use super::{
     AnsweredReply, Entry, Identity, InboxEntry, Message, MessageKind, ProfileErrorKind,
     StorageResult, Transaction,
     message_store::{MessageSummary, SummaryKind, get_thread_tag},
+    thread_origin::ThreadOrigin,
 };
 
 /// The generation of this profile's registration when it sent reply `id`. Without one there is no row.
@@ -145,6 +146,13 @@ impl Transaction<'_> {
             let first = first_requests.entry(request.message.thread_id).or_insert(request);
             if self.precedes(request, first)? {
                 *first = request;
+            }
+        }
+        // Without a thread's first request or a row for it, its sender may be named and revoked.
+        for (thread_id, first) in &first_requests {
+            let tag = thread_id.as_ref().map(get_thread_tag).unwrap_or_default();
+            if self.claims_thread(first)? && self.get::<ThreadOrigin>(&tag)?.is_none() {
+                seized_thread_ids.insert(*thread_id);
             }
         }
         let mut verified_ids = HashSet::new();

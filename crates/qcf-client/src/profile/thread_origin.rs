@@ -80,7 +80,12 @@ impl Transaction<'_> {
             }
             let count = match self.get_inbox_entry(&summary.id) {
                 Ok(Some(it)) if it.message.get_sender().is_some() => self.get_revocation_count()?,
-                Ok(it) if it.as_ref().is_none_or(|it| it.message.revoked_sender.is_none()) => {
+                Ok(None) => continue,
+                Ok(Some(it)) if it.message.revoked_sender.is_none() => {
+                    // The row shows that the thread began without a name.
+                    if !self.claims_thread(&it)? {
+                        self.put(&self.get_thread_origin(summary.thread_tag)?)?;
+                    }
                     continue;
                 }
                 // A damaged request may have had a revoked sender too.

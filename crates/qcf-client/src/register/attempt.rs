@@ -346,7 +346,7 @@ impl Attempt {
         Self::replace_rows(profile, Self::delete_rows).await
     }
 
-    /// Runs `replace` in a transaction. A claim that it drops before this profile has begun its notice is no
+    /// Runs `replace` in a transaction. A claim that it drops before the work of its notice is done is no
     /// longer the profile's own, since only a copy of the profile can still post one.
     async fn replace_rows<T: Send + 'static>(
         profile: &Profile,
@@ -356,7 +356,11 @@ impl Attempt {
             // A damaged attempt can still be discarded.
             let mut claims = transaction.list_unfinished_claims().unwrap_or_default();
             if let Ok(Some(it)) = Self::read_rows(transaction)
-                && (it.notice.is_some() || it.pending_notice.is_some())
+                && (it.notice.is_some()
+                    || it
+                        .pending_notice
+                        .as_ref()
+                        .is_some_and(|it| it.estimate_work_percent() == 100))
             {
                 claims.retain(|claim| *claim != it.claim);
             }
@@ -444,6 +448,37 @@ pub(super) fn round_claim_time(schedule: &Schedule, time_ms: u64) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn discarded_claim_stays_the_profiles_own_only_if_its_notice_may_have_been_posted() {
+        use qcf_protocol::{
+            codec,
+            registration::Notice,
+            testing::{START_MS, TestNetwork},
+        };
+        let test = TestNetwork::new(4, 1, 1);
+        let terms = test.network.get_work_terms_at(START_MS).unwrap();
+        for (last_solutions, expected) in [(vec![0u32, 1, 2], false), (vec![0, 1, 2, 3], true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let profile = Profile::open(directory.path().join("profile"), None).unwrap();
+            let mut attempt = Attempt::new(&Address::parse("ada@news.example").unwrap(), 0);
+            let certificate = test.certify_claim(&attempt.claim, &[]);
+            let notice = Notice::new(
+                certificate,
+                &attempt.get_device_key(),
+                DeviceName::default(),
+                rand::random(),
+            );
+            let work = [(4u32, vec![0, 1, 2, 3]), (4, last_solutions)];
+            attempt.pending_notice =
+                Some(borsh::from_slice(&codec::encode(&(notice, terms, work))).unwrap());
+            profile
+                .write(|it| attempt.write_rows(it).and(it.add_own_claim(&attempt.claim)))
+                .unwrap();
+            Attempt::delete(&profile).await.unwrap();
+            assert_eq!(profile.read(|it| it.is_own_claim(&attempt.claim)).unwrap(), expected);
+        }
+    }
 
     #[test]
     fn claim_time_stays_in_its_period() {

@@ -286,3 +286,30 @@ fn the_deletion_of_a_named_request_verifies_no_follow_up_of_its_revoked_device()
         }
     });
 }
+
+/// journal/bugs/fixed/revocation/retest-201.md
+#[test]
+fn a_thread_without_its_first_request_is_verified_only_if_that_is_known_to_be_anonymous() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let [phone, laptop, source, reader] = [(); 4].map(|()| cluster.create_user());
+        let (address, note) =
+            (Address::parse("bo@news.example").unwrap(), Note::new("tip").unwrap());
+        cluster.register_user(&phone, &get_address()).await;
+        cluster.register_user(&reader, &address).await;
+        let named = cluster.run_client(TIMEOUT_MS, phone.send_named(&address, &note)).await;
+        let anonymous = cluster.run_client(TIMEOUT_MS, source.send(&address, &note)).await;
+        let [named_id, anonymous_id] = [named, anonymous].map(|it| it.unwrap().id.unwrap());
+        cluster.fetch_inbox(&reader).await;
+        continue_thread(cluster, &reader, &anonymous_id, &source, "anonymous").await;
+        cluster.fetch_inbox(&reader).await;
+        continue_thread(cluster, &reader, &named_id, &phone, "genuine").await;
+        for id in [named_id, anonymous_id] {
+            reader.get_profile().delete(&id).unwrap();
+        }
+
+        revoke_others(cluster, &laptop).await;
+        let reply_id = phone.get_profile().list_messages().unwrap().pop().unwrap().id;
+        send_answer(cluster, &phone, &reply_id, "forged").await;
+        assert_eq!(fetch_follow_ups(cluster, &reader).await, [["anonymous"], ["forged"]]);
+    });
+}
