@@ -87,7 +87,9 @@ impl RowDownload {
             let bytes = download(source, range).await?;
             (RowList::hash_slice_digests(&split_digests(&bytes)) == digest).then_some(bytes)
         };
-        environment.download_items(&mut self.slice_digests, sources.len(), download_digests).await;
+        environment
+            .download_items(&mut self.slice_digests, sources.len(), failure_count, download_digests)
+            .await;
         let [Some(bytes)] = &self.slice_digests else { return Ok(None) };
         let slice_digests = &split_digests(bytes);
         let download_slice = |source, index: usize| async move {
@@ -95,7 +97,9 @@ impl RowDownload {
             let bytes = download(source, range).await?;
             (RowList::hash_slice(&bytes) == slice_digests[index]).then_some(bytes)
         };
-        environment.download_items(&mut self.slices, sources.len(), download_slice).await;
+        environment
+            .download_items(&mut self.slices, sources.len(), failure_count, download_slice)
+            .await;
         if self.slices.contains(&None) {
             return Ok(None);
         }
@@ -113,8 +117,7 @@ impl<E: Runtime> Environment<E> {
         range: Range<u64>,
         failure_count: u32,
     ) -> Result<Vec<u8>, DownloadError> {
-        let (timeout_ms, end) =
-            (self.convert_to_ms(PART_TIMEOUT) << failure_count.min(6), range.end);
+        let (timeout_ms, end) = (self.get_part_timeout_ms(failure_count), range.end);
         let download_part = |offset| {
             let size = BLOB_PART_SIZE.min((end - offset) as usize);
             self.download_part(peer, digest, offset, size, timeout_ms)
@@ -129,19 +132,47 @@ impl<E: Runtime> Environment<E> {
         Ok(bytes)
     }
 
+    /// For a caller that asks one peer after the other: it does not wait longer for one that is transferring.
+    pub(super) async fn download_blob_promptly(
+        &self,
+        peer: PeerKey,
+        digest: Digest,
+        size: usize,
+    ) -> Option<Vec<u8>> {
+        let window_count = size.div_ceil(WINDOW_PART_COUNT * BLOB_PART_SIZE);
+        tokio::select! {
+            biased;
+            result = self.download_blob(peer, digest, 0..size as u64, 0) => result.ok(),
+            () = self.sleep(RoundTrips(PART_TIMEOUT.0 * (window_count + 1) as f64)) => None,
+        }
+    }
+
+    fn get_part_timeout_ms(&self, failure_count: u32) -> u64 {
+        self.convert_to_ms(PART_TIMEOUT) << failure_count.min(6)
+    }
+
     /// Fills `items`, or returns once every source has failed. `download` takes the indexes of a source and
     /// of an item, and verifies the item.
     async fn download_items<F: Future<Output = Option<Vec<u8>>>>(
         &self,
         items: &mut [Option<Vec<u8>>],
         source_count: usize,
+        failure_count: u32,
         download: impl Fn(usize, usize) -> F,
     ) {
         let missing = (0..items.len()).filter(|&index| items[index].is_none()).collect();
         let mut schedule =
             Schedule::new(missing, source_count, self.convert_to_ms(MIN_HEDGE_DELAY));
         let mut running = FuturesUnordered::new();
+        let (start_ms, interval_ms) =
+            (self.get_now_ms(), 2 * self.get_part_timeout_ms(failure_count));
+        let mut retry_ms = start_ms + interval_ms;
         while !schedule.is_finished() {
+            // A source that trickles must not keep an honest one out that has failed once.
+            if (retry_ms..start_ms + to_ms(MAX_TRANSFERRING_WAIT)).contains(&self.get_now_ms()) {
+                schedule.retry_failed_sources();
+                retry_ms = self.get_now_ms() + interval_ms;
+            }
             while let Some((source, index)) = schedule.start_request(self.get_now_ms()) {
                 let item = download(source, index);
                 running.push(async move { (source, index, item.await) });

@@ -285,8 +285,8 @@ impl<E: Runtime> Exporter<'_, E> {
         // The indexes may be those of an earlier roster.
         peers.sort_by_key(|peer| !roster.find_index(peer).is_some_and(|it| attesters.contains(it)));
         for peer in peers {
-            let bytes = environment.download_blob(peer, digest, 0..size as u64, 0).await;
-            if let Some(bytes) = environment.run_blocking(move || Ok(verify(bytes.ok()))).await? {
+            let bytes = environment.download_blob_promptly(peer, digest, size).await;
+            if let Some(bytes) = environment.run_blocking(move || Ok(verify(bytes))).await? {
                 return Ok(bytes);
             }
         }

@@ -73,6 +73,10 @@ impl Schedule {
         Some((source, item))
     }
 
+    pub fn retry_failed_sources(&mut self) {
+        self.sources.iter_mut().for_each(|source| source.has_failed = false);
+    }
+
     pub fn finish_request(&mut self, source: usize, item: usize, is_valid: bool, now_ms: u64) {
         let is_same = |request: &mut Request| (request.source, request.item) == (source, item);
         let request = self.requests.extract_if(.., is_same).next().expect("the request is open");
@@ -133,6 +137,16 @@ mod tests {
                 assert!(duration_ms <= honest_ms + limit_ms, "{delay_ms} ms: {duration_ms} ms");
             }
         }
+    }
+
+    #[test]
+    fn a_failed_source_can_be_asked_again_while_another_trickles() {
+        let mut schedule = Schedule::new([0].into(), 2, 400);
+        assert_eq!([0, 400].map(|it| schedule.start_request(it)), [Some((0, 0)), Some((1, 0))]);
+        schedule.finish_request(1, 0, false, 4400);
+        assert_eq!((schedule.start_request(8000), schedule.is_finished()), (None, false));
+        schedule.retry_failed_sources();
+        assert_eq!(schedule.start_request(8000), Some((1, 0)));
     }
 
     #[test]
