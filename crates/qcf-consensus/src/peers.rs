@@ -94,8 +94,8 @@ impl Channel {
         self.is_bulk() && size >= MIN_PACED_SIZE
     }
 
-    /// Returns which of a connection's three send queues takes a message of `size` bytes. A lower one has
-    /// priority.
+    /// Returns 0 for an urgent message of `size` bytes, 1 for a small bulk one and 2 for a paced one.
+    /// A lower one has priority.
     pub fn get_queue_index(self, size: usize) -> usize {
         usize::from(self.is_bulk()) + usize::from(self.is_paced(size))
     }

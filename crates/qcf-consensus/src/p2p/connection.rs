@@ -67,11 +67,12 @@ pub(super) enum ConnectionError {
     OversizedFragments,
 }
 
-/// The send queues of a connection, by priority: urgent messages, small bulk messages and paced ones.
+/// The send queues of a connection, by priority: urgent messages, small bulk messages, paced gossip and
+/// paced responses.
 #[derive(Clone)]
-pub(super) struct Outbox([mpsc::Sender<Message>; 3]);
+pub(super) struct Outbox([mpsc::Sender<Message>; 4]);
 
-pub(super) struct OutboxReceiver([mpsc::Receiver<Message>; 3]);
+pub(super) struct OutboxReceiver([mpsc::Receiver<Message>; 4]);
 
 /// Shared by the sending and the receiving half of a connection.
 struct SharedFragments {
@@ -81,8 +82,9 @@ struct SharedFragments {
 }
 
 pub(super) fn create_outbox() -> (Outbox, OutboxReceiver) {
-    let [urgent, small, paced] = [(); 3].map(|()| mpsc::channel(SEND_QUEUE_CAPACITY));
-    (Outbox([urgent.0, small.0, paced.0]), OutboxReceiver([urgent.1, small.1, paced.1]))
+    let queues = [(); 4].map(|()| mpsc::channel(SEND_QUEUE_CAPACITY));
+    let senders = queues.each_ref().map(|(sender, _)| sender.clone());
+    (Outbox(senders), OutboxReceiver(queues.map(|(_, receiver)| receiver)))
 }
 
 impl Connection {
@@ -183,14 +185,17 @@ impl Outbox {
 
     /// Drops `bytes` if its queue is full.
     pub(super) fn push_message(&self, channel: Channel, bytes: Bytes) {
-        let _ = self.0[channel.get_queue_index(bytes.len())].try_send((channel, bytes));
+        // A peer that downloads a hop would otherwise get each slice long after the blocks' other voters.
+        let is_paced_response = channel == Channel::Recovery && channel.is_paced(bytes.len());
+        let index = channel.get_queue_index(bytes.len()) + usize::from(is_paced_response);
+        let _ = self.0[index].try_send((channel, bytes));
     }
 }
 
 impl OutboxReceiver {
     /// Returns the frames of the next write. It is safe to cancel.
     async fn receive_frames(&mut self, shared: &SharedFragments, uplink: &Uplink) -> Vec<Vec<u8>> {
-        let [urgent, small, paced] = &mut self.0;
+        let [urgent, small, gossip, responses] = &mut self.0;
         let mut next = None;
         loop {
             let mut frames = Vec::from_iter(shared.state.lock().take_acknowledgement());
@@ -205,7 +210,8 @@ impl OutboxReceiver {
             let has_message = {
                 let mut fragments = shared.state.lock();
                 if !fragments.has_outgoing_message()
-                    && let Ok((channel, bytes)) = paced.try_recv()
+                    && let Ok((channel, bytes)) =
+                        gossip.try_recv().or_else(|_| responses.try_recv())
                 {
                     fragments.start_message(channel, bytes, uplink);
                 }
@@ -219,7 +225,10 @@ impl OutboxReceiver {
                 biased;
                 Some(message) = urgent.recv() => next = Some(message),
                 Some(message) = small.recv() => next = Some(message),
-                Some((channel, bytes)) = paced.recv(), if !has_message => {
+                Some((channel, bytes)) = gossip.recv(), if !has_message => {
+                    shared.state.lock().start_message(channel, bytes, uplink);
+                }
+                Some((channel, bytes)) = responses.recv(), if !has_message => {
                     shared.state.lock().start_message(channel, bytes, uplink);
                 }
                 () = shared.change.notified() => {}

@@ -1,14 +1,18 @@
 //! Splits the large messages of a connection into fragments, between which other messages pass, and joins
 //! those of the peer. Each fragment is acknowledged, which drives the [`SendWindow`].
 
-use std::sync::Arc;
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{
     connection::{ConnectionError, MAX_FRAME_SIZE},
-    send_window::SendWindow,
+    send_window::{SendWindow, UplinkLoad},
 };
 use crate::Channel;
 
@@ -18,17 +22,17 @@ const LAST_FRAGMENT_TAG: u8 = 0x81;
 /// Its one further byte counts the fragments that have arrived since the last acknowledgement.
 const ACKNOWLEDGEMENT_TAG: u8 = 0x82;
 
-/// Counts the connections of a server that have a message in fragments on its way.
+/// The window sizes of the connections of a server that have a message in fragments on its way.
 #[derive(Clone, Default)]
-pub(super) struct Uplink(Arc<()>);
+pub(super) struct Uplink(Arc<Mutex<Vec<Weak<AtomicUsize>>>>);
 
 pub(super) struct Fragments {
     window: SendWindow,
     start_time: Instant,
     /// The rest of the outgoing frame.
     outgoing: Option<bytes::buf::Chain<Bytes, Bytes>>,
-    /// Held while this connection counts as sending.
-    uplink: Option<Uplink>,
+    /// Held while this connection counts as sending, with its entry there.
+    uplink: Option<(Uplink, Arc<AtomicUsize>)>,
     /// The start of the incoming frame.
     incoming: Vec<u8>,
     /// The incoming fragments that are not yet acknowledged.
@@ -45,6 +49,21 @@ pub(super) fn decode_acknowledgement(frame: &[u8]) -> Option<usize> {
     Some(count.into())
 }
 
+impl Uplink {
+    fn add_connection(&self) -> Arc<AtomicUsize> {
+        let window_size = Arc::default();
+        self.0.lock().push(Arc::downgrade(&window_size));
+        window_size
+    }
+
+    fn get_load(&self) -> UplinkLoad {
+        let mut sizes = self.0.lock();
+        sizes.retain(|size| size.strong_count() > 0);
+        let max_size = sizes.iter().filter_map(Weak::upgrade).map(|it| it.load(Relaxed)).max();
+        UplinkLoad { connection_count: sizes.len().max(1), max_window_size: max_size.unwrap_or(0) }
+    }
+}
+
 impl Fragments {
     pub(super) fn new() -> Self {
         let (window, outgoing, uplink, incoming) = Default::default();
@@ -58,16 +77,16 @@ impl Fragments {
     /// No message is outgoing.
     pub(super) fn start_message(&mut self, channel: Channel, bytes: Bytes, uplink: &Uplink) {
         self.outgoing = Some(Bytes::from(vec![channel as u8]).chain(bytes));
-        self.uplink = Some(uplink.clone());
+        self.uplink.get_or_insert_with(|| (uplink.clone(), uplink.add_connection()));
     }
 
     /// Returns the next fragment of the outgoing message, if the window admits it.
     pub(super) fn take_fragment(&mut self) -> Option<Vec<u8>> {
-        let (rest, uplink) = (self.outgoing.as_mut()?, self.uplink.as_ref()?);
-        // The network holds one reference.
-        let connection_count = Arc::strong_count(&uplink.0).saturating_sub(1).max(1);
+        let (rest, (uplink, window_size)) = (self.outgoing.as_mut()?, self.uplink.as_ref()?);
+        window_size.store(self.window.get_size(uplink.get_load().connection_count), Relaxed);
+        let load = uplink.get_load();
         let now = self.start_time.elapsed();
-        let size = self.window.start_fragment(rest.remaining(), connection_count, now)?;
+        let size = self.window.start_fragment(rest.remaining(), load, now)?;
         let mut frame = vec![FRAGMENT_TAG; 1 + size];
         rest.copy_to_slice(&mut frame[1..]);
         if !rest.has_remaining() {

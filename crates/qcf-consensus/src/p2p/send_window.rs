@@ -2,7 +2,7 @@
 //! in its socket, in the uplink that all connections share, or in the peer's downlink.
 //!
 //! The window grows while acknowledgements arrive within [`MAX_QUEUE_DELAY`] of the connection's base
-//! round trip, and shrinks otherwise. A peer's timing changes only the window of its own connection.
+//! round trip, and shrinks otherwise. A peer's timing shrinks only the window of its own connection.
 //! `journal/decisions/bulk-pacing.md` has the alternatives.
 
 use std::{collections::VecDeque, time::Duration};
@@ -19,6 +19,20 @@ const INITIAL_SHARED_SIZE: usize = 256 << 10;
 /// A queue delays every fragment, and jitter only some. So the window shrinks after this many late
 /// acknowledgements in a row.
 const MIN_LATE_COUNT: u32 = 5;
+
+/// A connection with under a third of its server's largest window tolerates this multiple of
+/// [`MAX_QUEUE_DELAY`]. So the larger ones shrink first, and all get a similar share of the uplink.
+const SMALL_WINDOW_DELAY_FACTOR: u32 = 3;
+/// A delay that shows a link to be far slower than the window assumes. Nothing more is sent behind it.
+const SEVERE_QUEUE_DELAY: Duration = Duration::from_millis(500);
+
+/// The connections of a server that are sending.
+#[derive(Clone, Copy)]
+pub struct UplinkLoad {
+    /// At least 1.
+    pub connection_count: usize,
+    pub max_window_size: usize,
+}
 
 pub struct SendWindow {
     /// The limit that the path to this peer has shown.
@@ -49,6 +63,7 @@ struct Fragment {
     unacknowledged_size: usize,
     window_size: usize,
     connection_count: usize,
+    max_queue_delay: Duration,
 }
 
 impl Default for SendWindow {
@@ -71,19 +86,28 @@ impl SendWindow {
         self.unacknowledged.len()
     }
 
+    pub fn get_size(&self, connection_count: usize) -> usize {
+        self.own_size.min(self.shared_size / connection_count).max(MIN_FRAGMENT_SIZE)
+    }
+
     /// Returns how many of a message's `remaining_size` bytes to send now, or `None` if the window is full.
-    /// `connection_count` connections are sending, with this one. `now` counts from any fixed origin.
+    /// `now` counts from any fixed origin.
     pub fn start_fragment(
         &mut self,
         remaining_size: usize,
-        connection_count: usize,
+        UplinkLoad { connection_count, max_window_size }: UplinkLoad,
         now: Duration,
     ) -> Option<usize> {
-        let window_size =
-            self.own_size.min(self.shared_size / connection_count).max(MIN_FRAGMENT_SIZE);
-        if self.unacknowledged_size >= window_size {
+        let window_size = self.get_size(connection_count);
+        let is_overdue = |oldest: &Fragment| {
+            (now - oldest.send_time).saturating_sub(self.base_round_trip) > SEVERE_QUEUE_DELAY
+        };
+        if self.unacknowledged_size >= window_size
+            || self.unacknowledged.front().is_some_and(is_overdue)
+        {
             return None;
         }
+        let factor = if 3 * window_size < max_window_size { SMALL_WINDOW_DELAY_FACTOR } else { 1 };
         let size = (window_size / FRAGMENTS_PER_WINDOW).clamp(MIN_FRAGMENT_SIZE, MAX_FRAGMENT_SIZE);
         let size = size.min(remaining_size);
         self.unacknowledged_size += size;
@@ -93,6 +117,7 @@ impl SendWindow {
             unacknowledged_size: self.unacknowledged_size,
             window_size,
             connection_count,
+            max_queue_delay: MAX_QUEUE_DELAY * factor,
         });
         Some(size)
     }
@@ -109,7 +134,7 @@ impl SendWindow {
         let recent_round_trip = self.round_trips.iter().copied().fold(round_trip, Duration::max);
         self.base_round_trip = self.base_round_trip.min(recent_round_trip);
         let queue_delay = round_trip.saturating_sub(self.base_round_trip);
-        if queue_delay > MAX_QUEUE_DELAY {
+        if queue_delay > fragment.max_queue_delay {
             return self.record_late_fragment(fragment, now);
         }
         // A busy host adds a little to every round trip, which must not slow the first growth.
@@ -125,8 +150,10 @@ impl SendWindow {
         let new_run = LateRun { start_time: now, count: 0 };
         let run = self.late_run.get_or_insert(new_run);
         run.count += 1;
-        // One pause of either process delays all fragments that were on their way.
-        if run.count < MIN_LATE_COUNT || fragment.send_time < run.start_time {
+        // One short pause of either process delays all fragments that were on their way.
+        let may_be_pause = fragment.send_time < run.start_time
+            && now - fragment.send_time <= self.base_round_trip + SEVERE_QUEUE_DELAY;
+        if run.count < MIN_LATE_COUNT || may_be_pause {
             return;
         }
         if fragment.window_size == MIN_FRAGMENT_SIZE {
@@ -135,7 +162,7 @@ impl SendWindow {
         } else {
             // Half of what would arrive in time empties the queue, so that every connection through it
             // measures its base round trip again.
-            let max_round_trip = self.base_round_trip + MAX_QUEUE_DELAY;
+            let max_round_trip = self.base_round_trip + fragment.max_queue_delay;
             let factor = max_round_trip.div_duration_f64(now - fragment.send_time) / 2.0;
             let size = (fragment.window_size as f64 * factor) as usize;
             self.own_size = self.own_size.min(size);
@@ -162,6 +189,8 @@ mod tests {
         is_uplink: bool,
         rate_mbit_s: f64,
         round_trip_ms: std::ops::RangeInclusive<u64>,
+        /// What each connection has sent in the last run.
+        sent_sizes: Vec<usize>,
         idle_time: Duration,
         now: Duration,
         rng: StdRng,
@@ -174,6 +203,7 @@ mod tests {
                 is_uplink: true,
                 rate_mbit_s,
                 round_trip_ms: round_trip_ms..=round_trip_ms,
+                sent_sizes: Vec::new(),
                 idle_time: Duration::ZERO,
                 now: Duration::ZERO,
                 rng: StdRng::seed_from_u64(0),
@@ -182,8 +212,8 @@ mod tests {
 
         /// Returns the longest wait of a vote in milliseconds, and the used part of the rate.
         fn run_for(&mut self, duration_s: u64) -> (u128, f64) {
-            let (duration, mut max_wait, mut sent_size) =
-                (Duration::from_secs(duration_s), Duration::ZERO, 0);
+            let (duration, mut max_wait) = (Duration::from_secs(duration_s), Duration::ZERO);
+            self.sent_sizes = vec![0; self.windows.len()];
             let (end_time, byte_rate) = (self.now + duration, self.rate_mbit_s * 125_000.0);
             let count = if self.is_uplink { self.windows.len() } else { 1 };
             while self.now < end_time {
@@ -191,17 +221,28 @@ mod tests {
                     while arrival_times.pop_front_if(|time| *time <= self.now).is_some() {
                         window.finish_fragment(self.now);
                     }
-                    while let Some(size) = window.start_fragment(usize::MAX, count, self.now) {
+                }
+                let sizes =
+                    self.windows.iter().filter(|_| self.is_uplink).map(|it| it.0.get_size(count));
+                let load = UplinkLoad {
+                    connection_count: count,
+                    max_window_size: sizes.max().unwrap_or(0),
+                };
+                for ((window, arrival_times), sent_size) in
+                    self.windows.iter_mut().zip(&mut self.sent_sizes)
+                {
+                    while let Some(size) = window.start_fragment(usize::MAX, load, self.now) {
                         self.idle_time = self.idle_time.max(self.now)
                             + Duration::from_secs_f64(size as f64 / byte_rate);
                         let delay_ms = self.rng.random_range(self.round_trip_ms.clone());
                         arrival_times.push_back(self.idle_time + Duration::from_millis(delay_ms));
-                        sent_size += size;
+                        *sent_size += size;
                     }
                 }
                 max_wait = max_wait.max(self.idle_time.saturating_sub(self.now));
                 self.now += STEP;
             }
+            let sent_size: usize = self.sent_sizes.iter().sum();
             (max_wait.as_millis(), sent_size as f64 / byte_rate / duration.as_secs_f64())
         }
     }
@@ -233,6 +274,24 @@ mod tests {
         link.windows[0].0.base_round_trip = Duration::from_millis(75);
         let (_, usage) = link.run_for(1);
         assert!(usage * 125.0 > 1.0, "{:.2} MB", usage * 125.0);
+    }
+
+    /// journal/bugs/fixed/server/links-201.md
+    #[test]
+    fn no_connection_of_an_uplink_starves_beside_an_earlier_one() {
+        for (rate_mbit_s, round_trip_ms) in [(2.0, 1), (2.0, 100), (10.0, 1), (10.0, 100)] {
+            let mut link = Link::new(1, rate_mbit_s, round_trip_ms);
+            link.run_for(10);
+            link.windows.extend([Default::default(), Default::default()]);
+            for _ in 0..20 {
+                link.run_for(4);
+                let (sizes, total_size) = (&link.sent_sizes, link.sent_sizes.iter().sum());
+                assert!(
+                    sizes.iter().all(|size| 10 * size > total_size),
+                    "{rate_mbit_s} Mbit/s, {round_trip_ms} ms: {sizes:?}"
+                );
+            }
+        }
     }
 
     #[test]

@@ -30,8 +30,9 @@ use crate::replica::{
 const ANNOUNCEMENT_INTERVAL: RoundTrips = RoundTrips(10.0);
 /// A peer that has restarted announces nothing, and has lost what it held.
 const ANNOUNCEMENT_LIFETIME: RoundTrips = RoundTrips(30.0);
-/// A leader waits for the connected peers beyond a quorum, each of which would fetch further copies: this
-/// long, plus twice the time that the quorum took.
+/// A leader waits for the connected peers beyond a quorum, each of which would fetch further copies and
+/// commit nothing meanwhile. On slow links that is this multiple of what the quorum took beyond the minimum.
+const STRAGGLER_FACTOR: u64 = 8;
 const MIN_STRAGGLER_DELAY: RoundTrips = RoundTrips(5.0);
 const MAX_STRAGGLER_DELAY: RoundTrips = RoundTrips(300.0);
 
@@ -138,9 +139,9 @@ impl LargeGossip {
             if 1 + start_times_ms.len() >= quorum {
                 let deadline_ms = *self.straggler_deadlines_ms.entry(key).or_insert_with(|| {
                     let start_ms = start_times_ms.into_iter().fold(entry.arrival_ms, u64::min);
-                    let deadline_ms =
-                        time.add(MIN_STRAGGLER_DELAY) + 2 * time.now_ms.saturating_sub(start_ms);
-                    deadline_ms.min(time.add(MAX_STRAGGLER_DELAY))
+                    let excess_ms = time.subtract(MIN_STRAGGLER_DELAY).saturating_sub(start_ms);
+                    (time.now_ms + STRAGGLER_FACTOR * excess_ms)
+                        .clamp(time.add(MIN_STRAGGLER_DELAY), time.add(MAX_STRAGGLER_DELAY))
                 });
                 if stragglers.is_empty() || time.now_ms >= deadline_ms {
                     proposable_keys.insert(key);
