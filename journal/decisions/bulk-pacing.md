@@ -31,9 +31,11 @@ With up to 6 connections, or at 10 Mbit/s or more, the wait stays under 250 ms a
 
 At first the window grew by only a quarter in a round trip once the delay exceeded 12 ms. On a busy host that was always so, and a new connection sent 0.3 MB in its first second. It now doubles until it has shrunk once.
 
+The connections of one uplink drifted apart, until one had 0.4% of it. A tolerance that grows as the window shrinks, and an additive increase, each left a connection under 5%. Now one with under a third of its server's largest window tolerates 150 ms, and each gets over 10%.
+
 ## Cost on fast links
 
-The lab's `peak` at scale 0.15 ran for 40 s, with 7 servers on four shared cores, slots of 10 s and a round trip of 100 ms. Each row is one pair of runs, made before that last change. The table gives the median time from a slot's end to the receipt.
+The lab's `peak` at scale 0.15 ran for 40 s, with 7 servers on four shared cores, slots of 10 s and a round trip of 100 ms. Each row is one pair of runs, made before those two changes. The table gives the median time from a slot's end to the receipt.
 
 | The cores | Before | After |
 |---|---|---|
@@ -47,5 +49,6 @@ A server used 0.20 cores in both versions of the third pair, and sent no more by
 ## What remains
 
 - A faulty peer can acknowledge early. Its connection is then limited by TCP alone, and can fill the uplink's queue with the blobs that it asks for.
+- One server can still lag at 2 Mbit/s ([links-201](../bugs/open/server/links-201.md)), and distant transfers are slower ([links-204](../bugs/open/server/links-204.md)).
 - Responses to relays are not paced ([uplink-1](../bugs/open/server/uplink-1.md)).
 - A server that lacks a notarized block asks three more peers every two round trips, until each has a late response.

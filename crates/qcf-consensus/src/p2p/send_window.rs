@@ -276,7 +276,7 @@ mod tests {
         assert!(usage * 125.0 > 1.0, "{:.2} MB", usage * 125.0);
     }
 
-    /// journal/bugs/fixed/server/links-201.md
+    /// journal/bugs/open/server/links-201.md
     #[test]
     fn no_connection_of_an_uplink_starves_beside_an_earlier_one() {
         for (rate_mbit_s, round_trip_ms) in [(2.0, 1), (2.0, 100), (10.0, 1), (10.0, 100)] {

@@ -22,7 +22,7 @@
 | 4 | Every uplink, 10 Mbit/s | 85 and 102 s | 0.3 s | 40 s |
 | 4 | Every uplink, 2 Mbit/s | 442 s, until the run ended | 0.6 s | 186 s |
 
-Each figure after the fix is one run on four busy cores.
+Each figure after the fix is one run on four busy cores. At 2 Mbit/s, later runs took 175 to 206 s, and in most of them one server lagged while the others committed. That is open as [links-201](../../open/server/links-201.md).
 
 **Cost.** A large transaction reaches a block one hop later. If a connected server does not announce it, that is at least 5 round trips later. It gets into no block if its origin stops before a quorum has it; another combiner then takes its turn. The peer messages have changed.
 
