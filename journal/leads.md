@@ -40,3 +40,25 @@ A model-run test of the command line, the page and the bindings saw these. None 
 - English that is dense with names and figures takes two records from about 340 characters.
 - During an outage, an accepted entry still names a delivery time that has passed.
 - On a terminal, the first line of the note's prompt appears twice once she types.
+
+## From the attempts to break the fixes of the queue, syncs, revocation and slow links
+
+| Lead | What is known |
+|---|---|
+| The executor on content whose signatures are unchecked | [core-201](bugs/fixed/server/core-201.md) was such a panic. A second reading found no other, and no fuzz target runs the executor |
+| Removing `data/mixing` under a running server ends it at its next batch | Seen once |
+| A pending handover holds back repairs and new mixing keys while someone submits it, and blocks keep taking sends | By reading |
+| `qcf status` and the alert rules count the holders of the latest mixing key only | By reading. An older key with too few holders refuses sends unnoticed |
+| A joining server repeats its dealings at each height, which may fill a slow link | By reading |
+| With 2 Mbit/s in both directions and a round trip of 80 ms, 3 of 17 slices were appended after 260 s | Seen once |
+| A relay's pings may measure a sync's work window; a relay may swallow only uploads; a liar may claim a manifest's end one part off | By reading |
+| A lying server may recognize the first read of a replaced mailbox by its start time | By reading |
+| A relay that delays the shared download of revocations may link a watch's mailboxes | By reading |
+| A watch whose download ends stale at a lagging server prints a revoked sender as verified, and never corrects that | By reading |
+| A revocation of 0dcaf61f that stopped after its block, and that an ordinary `register` finishes, still uses the stored key | By reading. An earlier copy of the profile would get the same keys |
+| A queued page of a shared mailbox may be tried with old keys while a restore adds a request | By reading |
+| `release_held_pages` moves up to 1 GiB in one transaction, and each new list of revocations scans all requests in one | By reading. Either may exceed a time budget |
+| A sync that lacks 19 kB of revocations used 105 kB more at 32 kbit/s | Seen once |
+| The page's entry of an abandoned note says that it can be sent again, and has no button for that | Seen once |
+| A lost follow-up whose reply was deleted cannot be sent again; a queued resend stays queued after the original is found saved | By reading |
+| A named note that grows to two records after a renewal leaves the queue without a confirmation | By reading |
