@@ -54,7 +54,7 @@ impl Operation {
             Self::HashBlock => 55 * NS,
             Self::CodecByte => 170,
             Self::AddressByte => 80 * NS,
-            Self::Argon2Evaluation => 150 * US,
+            Self::Argon2Evaluation => 75 * US,
             Self::Ed25519Decoding => 7 * US,
             Self::Ed25519Signature => 28 * US,
             Self::Ed25519Verification => 62 * US,

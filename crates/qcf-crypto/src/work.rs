@@ -2,7 +2,10 @@
 
 use std::{cell::RefCell, ops::ControlFlow, time::Duration};
 
-use argon2::{Algorithm, Argon2, Block, Params, Version};
+use argon2_rust::{
+    Algorithm, Argon2, Hasher, Params, Version,
+    params::{Memory, TagLen},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -12,12 +15,12 @@ use crate::{
 
 /// Several easier solutions vary less in total cost than one hard solution.
 pub const SOLUTION_COUNT: usize = 4;
-const MEMORY_KIB: u32 = 256;
+const MEMORY_KIB: u64 = 256;
 
 thread_local! {
-    /// An allocation for each puzzle would fragment a server's heap: later small allocations pin the
-    /// freed blocks.
-    static MEMORY: RefCell<Vec<Block>> = RefCell::new(vec![Block::default(); MEMORY_KIB as usize]);
+    /// It keeps its memory. An allocation for each puzzle would fragment a server's heap: later small
+    /// allocations pin the freed blocks.
+    static HASHER: RefCell<Hasher> = RefCell::new(create_hasher());
 }
 
 /// Strictly increasing counters, each of which solves the puzzle of one challenge.
@@ -56,45 +59,57 @@ impl Work {
 pub struct Puzzle<'a> {
     challenge: &'a Digest,
     threshold: u64,
-    argon2: Argon2<'static>,
 }
 
 impl<'a> Puzzle<'a> {
     pub fn new(challenge: &'a Digest, difficulty: u32) -> Self {
-        let params = Params::new(MEMORY_KIB, 1, 1, Some(8))
-            .expect("the constants are valid Argon2 parameters");
         Self {
             challenge,
             threshold: u64::MAX / u64::from(difficulty / SOLUTION_COUNT as u32).max(1),
-            argon2: Argon2::new(Algorithm::Argon2id, Version::V0x13, params),
         }
     }
 
     pub fn is_solution(&self, counter: u32) -> bool {
-        meter::record(Operation::Argon2Evaluation, 1);
-        let mut output = [0; 8];
-        let (password, salt) = (counter.to_le_bytes(), &self.challenge.0);
-        MEMORY
-            .with_borrow_mut(|memory| {
-                self.argon2.hash_password_into_with_memory(&password, salt, &mut output, memory)
-            })
-            .expect("the salt, output and memory have valid sizes");
-        u64::from_le_bytes(output) <= self.threshold
+        u64::from_le_bytes(hash_counter(self.challenge, counter)) <= self.threshold
     }
+}
+
+fn hash_counter(challenge: &Digest, counter: u32) -> [u8; 8] {
+    meter::record(Operation::Argon2Evaluation, 1);
+    let (password, mut output) = (counter.to_le_bytes(), [0; 8]);
+    HASHER
+        .with_borrow_mut(|hasher| hasher.hash_into(&password, &challenge.0, &mut output))
+        .expect("the salt and the output have valid sizes");
+    output
+}
+
+/// This library has vector code, and takes half the time of the one that derives keys from passphrases. No
+/// secret reaches it. See journal/decisions/argon2-library.md.
+fn create_hasher() -> Hasher {
+    let builder = Params::builder().memory(Memory::kib(MEMORY_KIB)).passes(1).lanes(1);
+    let params = builder.tag_len(TagLen::bytes(8)).build();
+    let params = params.expect("the constants are valid Argon2 parameters");
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params).hasher()
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
     use super::*;
 
     #[test]
-    fn puzzles_share_the_memory_of_their_thread_without_affecting_each_other() {
-        let solve = |byte| Work::solve(&Digest([byte; 32]), 64, || ControlFlow::Continue(()));
-        let get_last_block = || MEMORY.with_borrow(|memory| memory[memory.len() - 1]);
-        let first_work = solve(1);
-        let first_block = get_last_block();
-        solve(2);
-        assert_ne!(get_last_block().as_ref(), first_block.as_ref());
-        assert_eq!(solve(1), first_work);
+    fn hashes_in_reused_memory_equal_those_of_another_library() {
+        let params = argon2::Params::new(256, 1, 1, Some(8)).unwrap();
+        let reference =
+            argon2::Argon2::new(argon2::Algorithm::Argon2id, argon2::Version::V0x13, params);
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..1000 {
+            let (challenge, counter, mut expected) = (Digest(rng.random()), rng.random(), [0; 8]);
+            let password = u32::to_le_bytes(counter);
+            reference.hash_password_into(&password, &challenge.0, &mut expected).unwrap();
+            assert_eq!(hash_counter(&challenge, counter), expected);
+        }
+        assert_eq!(HASHER.with_borrow(Hasher::reserved_blocks), 256);
     }
 }
