@@ -30,7 +30,7 @@ use crate::{
     cover, daemon,
     hooks::{Hooks, NoHooks},
     registration::Registrar,
-    replica::{KeySource, Replica, ReplicaConfig},
+    replica::{KeySource, Replica, ReplicaConfig, check_pool::start_check_pool},
     resources::{ConnectionLimits, KeyDiskFull, check_key_disk},
     transition_fetcher,
 };
@@ -77,6 +77,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
         .thread_name("qcf-clients")
         .enable_all()
         .build()?;
+    let check_pool = start_check_pool()?;
     let journal_lock = lock_vote_journal(&vote_directory)?;
     // A start on a full disk writes nothing, runs no engine, and only holds the lock.
     let journal = match full_disk_error {
@@ -96,6 +97,7 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
             tuning: config.consensus,
             wall_clock: Arc::new(SystemTime::now),
             peer_sender: peer_sender.clone(),
+            check_pool: Some(check_pool.handle().clone()),
         };
         let mut replica =
             Replica::open_hooked(context.child("replica"), replica_config, hooks.clone())?;

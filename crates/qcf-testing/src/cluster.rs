@@ -277,6 +277,7 @@ impl Cluster {
         let (peer_sender, inbound) = PeerNetwork::connect(&self.peers, server, machine.clone());
         let (clock, offset_ms) = (self.context.child("wall_clock"), clock_offset_ms.clone());
         let config = ReplicaConfig {
+            check_pool: None,
             network: self.keys.network.clone(),
             identity_key: keys.identity_key.get_public_key(),
             keys: Arc::new(SimulatedKeys::new(keys, &self.all_members, disk.keys.clone())),

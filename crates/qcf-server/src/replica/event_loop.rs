@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use commonware_runtime::reschedule;
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     stream::{self, BoxStream},
 };
 use qcf_consensus::{EngineEvent, Inbound, Runtime};
@@ -23,6 +23,9 @@ use super::{
 const INPUT_BATCH_SIZE: usize = 64;
 /// The interval of [`Replica::run_tick`].
 pub(super) const TICK_INTERVAL: RoundTrips = RoundTrips(0.5);
+/// The intervals vary by these factors. Equal ones would lock to periodic pauses, such as those of a CPU
+/// quota, and so show no lag.
+const TICK_FACTORS: [f64; 5] = [1.0, 0.7, 1.2, 0.8, 1.3];
 
 /// A server with a full disk runs until this long after its start, to learn from its peers'
 /// checkpoints which periods have expired.
@@ -66,6 +69,7 @@ impl<E: Runtime> Replica<E> {
         let mut inputs = stream::select(inbound.map(Input::Peer), commands.map(Input::Client))
             .ready_chunks(INPUT_BATCH_SIZE);
         let (mut next_tick_ms, mut timer_ms, mut has_backlog) = (0, u64::MAX, false);
+        let mut factor_index = 0;
         let mut timer = Box::pin(self.context.sleep(Duration::ZERO));
         self.poll_state_transfer();
         self.reconcile_engine();
@@ -95,11 +99,18 @@ impl<E: Runtime> Replica<E> {
             if self.full_disk_error.is_some() && self.time.now_ms >= full_disk_exit_ms {
                 return Ok(());
             }
+            // Completions precede inputs, and each starts another job. Votes must not wait for the last one.
+            let has_inputs = matches!(event, Event::Inputs(_));
             self.handle_event(event)?;
+            if !has_inputs && let Some(Some(inputs)) = inputs.next().now_or_never() {
+                self.handle_event(Event::Inputs(inputs))?;
+            }
             has_backlog = self.serve_work_queues()?;
             if self.time.now_ms >= next_tick_ms {
                 self.status.record_tick_delay(self.time.now_ms - next_tick_ms);
-                next_tick_ms = self.time.add(TICK_INTERVAL);
+                next_tick_ms =
+                    self.time.add(RoundTrips(TICK_INTERVAL.0 * TICK_FACTORS[factor_index]));
+                factor_index = (factor_index + 1) % TICK_FACTORS.len();
                 self.run_tick();
             }
             let deadline_ms = self.poll_components()?.unwrap_or(u64::MAX).min(next_tick_ms);

@@ -7,6 +7,7 @@
 //!
 //! A failed assertion ends the process. None depends on what a peer sends.
 
+pub(crate) mod check_pool;
 mod consensus;
 mod event_loop;
 mod evidence;
@@ -102,6 +103,9 @@ pub struct ReplicaConfig {
     pub tuning: Tuning,
     pub wall_clock: WallClock,
     pub peer_sender: Arc<dyn PeerSender>,
+    /// Threads of low priority, for the checks that a vote need not wait for. With `None`, as in a
+    /// simulation, the runtime's blocking threads run those too.
+    pub check_pool: Option<tokio::runtime::Handle>,
 }
 
 /// The runtime's storage holds the vote journal.
@@ -116,6 +120,7 @@ pub struct Replica<E: Runtime> {
     peers: Arc<Peers>,
     disk: Disk,
     block_writer: BlockWriter,
+    check_pool: Option<tokio::runtime::Handle>,
     journal_probe: JournalProbe,
     handle: ReplicaHandle,
     commands: Option<mpsc::Receiver<Command>>,

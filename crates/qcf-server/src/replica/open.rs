@@ -76,6 +76,7 @@ impl<E: Runtime> Replica<E> {
             tuning,
             wall_clock,
             peer_sender,
+            check_pool,
         } = config;
         network
             .restore_transitions(keys.load_transitions()?)
@@ -158,6 +159,7 @@ impl<E: Runtime> Replica<E> {
             mixer_inputs,
             connected_peers: watch::Sender::default(),
             block_writer,
+            check_pool,
             journal_probe: JournalProbe::start(&context),
             context,
             identity_key,

@@ -28,7 +28,7 @@ use crate::replica::{
         pending_pool::ChainView,
     },
     recovery::block_fetcher::Holders,
-    storage::{committer::Commit, disk::spawn_blocking_task},
+    storage::committer::Commit,
     time::to_system_time,
 };
 
@@ -53,9 +53,10 @@ impl<E: Runtime> Replica<E> {
             Some(VoterAction::CheckProofs(checks)) => {
                 for check in checks {
                     costs::record_job();
-                    let cache = self.handle.proof_cache.clone();
-                    let run = move || Ok(Completion::ProofChecked(check.run(&cache)));
-                    self.tasks.push(spawn_blocking_task(&self.context, run).boxed());
+                    let (cache, is_urgent) = (self.handle.proof_cache.clone(), check.is_required());
+                    self.spawn_job(is_urgent, move || {
+                        Ok(Completion::ProofChecked(check.run(&cache)))
+                    });
                 }
             }
             Some(VoterAction::Accept(block)) => {

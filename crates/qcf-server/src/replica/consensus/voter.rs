@@ -28,6 +28,7 @@ use crate::replica::{
 
 /// The proofs in one job. It bounds the work that is wasted after the engine has left the view.
 pub const PROOF_CHECK_SIZE: usize = 8;
+/// For each [`ProofClass`].
 const WORKER_COUNT: usize = 2;
 /// The difference between two clocks that are both within `MAX_CLOCK_LEAD_MS` of the true time.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 2 * MAX_CLOCK_LEAD_MS;
@@ -36,8 +37,8 @@ const MAX_CLOCK_DIFFERENCE_MS: u64 = 2 * MAX_CLOCK_LEAD_MS;
 pub struct Voter {
     /// The latest proposal that passed every check but that of its proofs.
     proposal: Option<ExecutedProposal>,
-    /// The jobs that are running, for that proposal or an earlier one.
-    running_count: usize,
+    /// The jobs of each class that are running, for that proposal or an earlier one.
+    running_counts: [usize; 2],
     proposal_count: u64,
     /// That of the engine's timeouts. Zero counts as one.
     timeout_factor: u32,
@@ -47,12 +48,19 @@ struct ExecutedProposal {
     /// Tells its jobs from those of an earlier request for the same block.
     number: u64,
     executed: Arc<Executed>,
-    /// The first payload that is in no job and may have an unverified proof.
-    next_index: usize,
-    running_count: usize,
-    /// The running jobs with a proof that an endorsement does not replace.
-    required_count: usize,
+    /// The first payload of each class that is in no job and may have an unverified proof.
+    next_indexes: [usize; 2],
+    running_counts: [usize; 2],
     has_invalid_proof: bool,
+}
+
+/// Each class has its own jobs and workers, so an endorsed vote waits for no check of work.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProofClass {
+    /// It guards keys or addresses, which f + 1 liars must not control either.
+    Required,
+    /// That of a record or of envelopes, which an endorsement replaces.
+    Paid,
 }
 
 /// Tells which proofs of a block need no check by this server.
@@ -96,13 +104,13 @@ pub struct ProofCheck {
     proposal_number: u64,
     executed: Arc<Executed>,
     indexes: Vec<usize>,
-    is_required: bool,
+    class: ProofClass,
     network: Arc<Network>,
 }
 
 pub struct ProofCheckResult {
     proposal_number: u64,
-    is_required: bool,
+    class: ProofClass,
     is_valid: bool,
 }
 
@@ -166,17 +174,17 @@ impl Voter {
     }
 
     pub fn is_checking_proofs(&self) -> bool {
-        self.running_count > 0
+        self.running_counts != [0; 2]
     }
 
     pub fn finish_proof_check(&mut self, result: ProofCheckResult) {
-        assert!(self.running_count > 0, "a proof check finished that was not started");
-        self.running_count -= 1;
+        let class = result.class as usize;
+        assert!(self.running_counts[class] > 0, "a proof check finished that was not started");
+        self.running_counts[class] -= 1;
         if let Some(proposal) = &mut self.proposal
             && proposal.number == result.proposal_number
         {
-            proposal.running_count -= 1;
-            proposal.required_count -= usize::from(result.is_required);
+            proposal.running_counts[class] -= 1;
             proposal.has_invalid_proof |= !result.is_valid;
         }
     }
@@ -200,39 +208,42 @@ impl Voter {
             ExecutedProposal {
                 number,
                 executed,
-                next_index: 0,
-                running_count: 0,
-                required_count: 0,
+                next_indexes: [0; 2],
+                running_counts: [0; 2],
                 has_invalid_proof: false,
             }
         });
         if proposal.has_invalid_proof {
             return Some(VoterAction::Refuse(Refusal::InvalidProof));
         }
-        let mut checks = Vec::new();
-        while self.running_count < WORKER_COUNT && proposal.skip_verified_payloads(known) {
-            let mut indexes = Vec::new();
-            while indexes.len() < PROOF_CHECK_SIZE && proposal.skip_verified_payloads(known) {
-                indexes.push(proposal.next_index);
-                proposal.next_index += 1;
+        let (mut checks, mut is_complete) = (Vec::new(), true);
+        let paid_class = (!known.is_endorsed).then_some(ProofClass::Paid);
+        for class in [ProofClass::Required].into_iter().chain(paid_class) {
+            let running_count = &mut self.running_counts[class as usize];
+            while *running_count < WORKER_COUNT
+                && proposal.skip_verified_payloads(class, known.mempool)
+            {
+                let mut indexes = Vec::new();
+                while indexes.len() < PROOF_CHECK_SIZE
+                    && proposal.skip_verified_payloads(class, known.mempool)
+                {
+                    indexes.push(proposal.next_indexes[class as usize]);
+                    proposal.next_indexes[class as usize] += 1;
+                }
+                *running_count += 1;
+                proposal.running_counts[class as usize] += 1;
+                checks.push(ProofCheck {
+                    proposal_number: proposal.number,
+                    executed: proposal.executed.clone(),
+                    indexes,
+                    class,
+                    network: epoch.network.clone(),
+                });
             }
-            let body = &proposal.executed.block.body;
-            let mut payloads = indexes.iter().filter_map(|&index| Payload::from_body(body, index));
-            let is_required = !payloads.all(|payload| payload.is_paid_with_work());
-            proposal.required_count += usize::from(is_required);
-            self.running_count += 1;
-            proposal.running_count += 1;
-            checks.push(ProofCheck {
-                proposal_number: proposal.number,
-                executed: proposal.executed.clone(),
-                indexes,
-                is_required,
-                network: epoch.network.clone(),
-            });
+            is_complete &= proposal.running_counts[class as usize] == 0
+                && !proposal.skip_verified_payloads(class, known.mempool);
         }
-        let awaited_count =
-            if known.is_endorsed { proposal.required_count } else { proposal.running_count };
-        if awaited_count == 0 && !proposal.skip_verified_payloads(known) {
+        if is_complete {
             return Some(VoterAction::Accept(proposal.executed.block.clone()));
         }
         (!checks.is_empty()).then_some(VoterAction::CheckProofs(checks))
@@ -240,24 +251,30 @@ impl Voter {
 }
 
 impl ExecutedProposal {
-    /// Moves `next_index` to the next payload whose proof is not `known`. Returns whether there is one.
-    fn skip_verified_payloads(&mut self, known: KnownProofs) -> bool {
+    /// Moves the index of `class` to its next payload that `mempool` lacks. Returns whether there is one.
+    fn skip_verified_payloads(&mut self, class: ProofClass, mempool: &Mempool) -> bool {
         let Executed { block, payload_keys, .. } = &*self.executed;
-        while let Some(payload) = Payload::from_body(&block.body, self.next_index) {
-            costs::record_table_accesses(1);
-            let entry = known.mempool.get_entry(&payload_keys[self.next_index]);
-            // Every other proof guards keys or addresses, which f + 1 liars must not control either.
-            let is_skipped = known.is_endorsed && payload.is_paid_with_work();
-            if !is_skipped && entry.is_none_or(|entry| entry.candidate.payload != payload) {
-                return true;
+        let index = &mut self.next_indexes[class as usize];
+        while let Some(payload) = Payload::from_body(&block.body, *index) {
+            if payload.is_paid_with_work() == (class == ProofClass::Paid) {
+                costs::record_table_accesses(1);
+                let entry = mempool.get_entry(&payload_keys[*index]);
+                if entry.is_none_or(|entry| entry.candidate.payload != payload) {
+                    return true;
+                }
             }
-            self.next_index += 1;
+            *index += 1;
         }
         false
     }
 }
 
 impl ProofCheck {
+    /// Returns whether the vote waits for this check even after an endorsement.
+    pub fn is_required(&self) -> bool {
+        self.class == ProofClass::Required
+    }
+
     pub fn run(self, cache: &ProofCache) -> ProofCheckResult {
         let is_valid = self.indexes.iter().all(|&index| {
             let body = &self.executed.block.body;
@@ -269,11 +286,7 @@ impl ProofCheck {
                     && candidate.verify_proof(&self.network, cache)
             })
         });
-        ProofCheckResult {
-            proposal_number: self.proposal_number,
-            is_required: self.is_required,
-            is_valid,
-        }
+        ProofCheckResult { proposal_number: self.proposal_number, class: self.class, is_valid }
     }
 }
 
@@ -410,6 +423,26 @@ mod tests {
         checks
             .into_iter()
             .for_each(|check| scenario.voter.finish_proof_check(check.run(&ProofCache::default())));
+    }
+
+    /// journal/decisions/weak-quorum.md
+    #[test]
+    fn an_endorsed_vote_waits_for_no_check_of_work_that_precedes_a_required_proof() {
+        let mut scenario = Scenario::new();
+        let fixture = &mut scenario.fixture;
+        let (submissions, groups) = (fixture.create_submissions(100), fixture.create_groups(0, 1));
+        let body = Body { submissions, groups, ..Body::default() };
+        let executed = fixture.build_block_with_body(fixture.chain.get_committed(), 1, body);
+        let request = scenario.store_block(&executed);
+        let Some(VoterAction::CheckProofs(checks)) = scenario.check_proposal(request) else {
+            panic!("no proof was checked");
+        };
+        scenario.is_endorsed = true;
+        assert!(scenario.check_proposal(request).is_none());
+        let pass_check = checks.into_iter().find(|check| check.indexes == [100]);
+        let pass_check = pass_check.expect("the pass waits behind the records");
+        scenario.voter.finish_proof_check(pass_check.run(&ProofCache::default()));
+        assert_eq!(scenario.decide_vote(request), (0, Ok(())));
     }
 
     #[test]

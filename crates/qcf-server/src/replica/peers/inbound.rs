@@ -165,7 +165,7 @@ impl<E: Runtime> Replica<E> {
                     let (checked, cost) = meter::measure(|| job.run(&network));
                     Ok(Completion::Job { class, peer, checked: checked?, cost: loop_cost + cost })
                 };
-                self.tasks.push(spawn_blocking_task(&self.context, run).boxed());
+                self.spawn_job(class != WorkClass::TransactionChecks, run);
                 return Ok(());
             }
         };

@@ -58,6 +58,7 @@ impl Harness {
             let (directory, sender) =
                 (TempDir::new().unwrap(), Arc::new(RecordingSender::default()));
             let config = ReplicaConfig {
+                check_pool: None,
                 network: fixture.test.network.clone(),
                 identity_key: fixture.get_key(0),
                 keys: Arc::new(FixedKeys(create_roster_keys(&fixture.test))),
