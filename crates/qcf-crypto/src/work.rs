@@ -53,6 +53,13 @@ impl Work {
         self.0.is_sorted_by(|left, right| left < right)
             && self.0.iter().all(|&counter| puzzle.is_solution(counter))
     }
+
+    /// Returns the hash of the first counter as a fraction of the largest that solves the puzzle. For
+    /// valid work it is uniform from 0 to 1, and another draw costs another solution.
+    pub fn compute_rank(&self, challenge: &Digest, difficulty: u32) -> f64 {
+        let hash = u64::from_le_bytes(hash_counter(challenge, self.0[0]));
+        hash as f64 / Puzzle::new(challenge, difficulty).threshold as f64
+    }
 }
 
 /// Tests counters for one challenge.

@@ -36,6 +36,11 @@ pub enum RegisterError {
         refusing_servers: Vec<ServerIndex>,
         rejected_servers: Vec<ServerIndex>,
     },
+    /// These servers say so, and the others are no quorum. The next call asks for the missing mails again.
+    #[error(
+        "the network is overloaded: too few servers take new registrations now; try again in a few minutes"
+    )]
+    Overloaded { overloaded_servers: Vec<ServerIndex> },
     /// More servers than can lie give this reason.
     #[error("the servers refuse the registration: {0}")]
     Refused(Refusal),

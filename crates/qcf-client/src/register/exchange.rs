@@ -32,6 +32,8 @@ use crate::{
 const RESEND_DELAY: RoundTrips = RoundTrips(10);
 /// Dead servers are called for as long as the user waits for mail.
 pub(super) const RETRY_BACKOFF: [RoundTrips; 2] = [RoundTrips(2), RoundTrips(50)];
+/// A repeat costs an overloaded server CPU time, and its backlog takes seconds to change.
+const OVERLOAD_BACKOFF: [RoundTrips; 2] = [RoundTrips(40), RoundTrips(160)];
 /// A call gives up its permits after this long without link time, so a silent server holds up no other.
 const PERMIT_TIMEOUT: RoundTrips = RoundTrips(5);
 /// Each timeout of a server doubles the next one this often, to 96 s. A repeat is no faster at a slow server.
@@ -120,10 +122,7 @@ impl Session<'_> {
             result = operation.run_with_timeout(operation.start_stopwatch(), get_rest, call).await;
             self.edit_server(index, |server| server.timeout_count += u32::from(result.is_none()));
         }
-        let is_down = matches!(&result, Some(Err(Fault::Transport(error))) if error.kind == ErrorKind::QuorumUnreachable);
-        self.state.send_if_modified(|state| {
-            std::mem::replace(&mut state.servers[usize::from(index)].is_down, is_down) != is_down
-        });
+        self.record_availability(index, result.as_ref());
         match result? {
             Ok(Response::Registration(RegistrationResponse::Refused(
                 Refusal::OutdatedEpoch | Refusal::OtherGeneration,
@@ -131,13 +130,32 @@ impl Session<'_> {
                 self.later_epoch_servers.send_if_modified(|servers| servers.insert(index));
                 None
             }
-            // If the second is true, a fresh checkpoint soon ends this session.
+            // After `NoticeExpired` from an honest server, a fresh checkpoint soon ends this session.
             Ok(Response::Registration(RegistrationResponse::Refused(
-                Refusal::FutureTime | Refusal::NoticeExpired,
+                Refusal::FutureTime | Refusal::NoticeExpired | Refusal::Overloaded,
             ))) => None,
             Ok(Response::Registration(response)) => Some(response),
             _ => None,
         }
+    }
+
+    /// Records what the `result` of an attempt says about the server at `index`. `None` is a timeout.
+    fn record_availability(&self, index: ServerIndex, result: Option<&Result<Response, Fault>>) {
+        let has_error =
+            |kind| matches!(result, Some(Err(Fault::Transport(error))) if error.kind == kind);
+        let is_down = has_error(ErrorKind::QuorumUnreachable);
+        let is_unreachable = is_down || has_error(ErrorKind::ServerUnreachable);
+        let is_overloaded = matches!(
+            result,
+            Some(Ok(Response::Registration(RegistrationResponse::Refused(Refusal::Overloaded))))
+        );
+        self.state.send_if_modified(|state| {
+            let server = &mut state.servers[usize::from(index)];
+            let previous = (server.is_down, server.is_unreachable, server.is_overloaded);
+            let current = (is_down, is_unreachable, is_overloaded);
+            (server.is_down, server.is_unreachable, server.is_overloaded) = current;
+            previous != current
+        });
     }
 
     /// Shows the server each code or email that arrives, until it accepts one or fails.
@@ -287,14 +305,16 @@ impl Session<'_> {
         let mut permits = self.acquire_permits(index, &step).await;
         let stopwatch = self.start_call_stopwatch(&step);
         self.edit_server(index, |server| server.status = Status::Calling(stopwatch));
-        let mut backoff = self.operation.create_backoff(RETRY_BACKOFF);
+        let mut backoffs =
+            [RETRY_BACKOFF, OVERLOAD_BACKOFF].map(|it| self.operation.create_backoff(it));
         loop {
             if let Some(response) = self.call_once(index, step.clone(), permits).await {
                 self.edit_server(index, |server| server.status = Status::Answered);
                 return response;
             }
             self.edit_server(index, |server| server.failed_attempt_count += 1);
-            let delay = backoff.draw_delay(&mut rand::rng());
+            let is_overloaded = self.state.borrow().servers[usize::from(index)].is_overloaded;
+            let delay = backoffs[usize::from(is_overloaded)].draw_delay(&mut rand::rng());
             sleep(delay).await;
             permits = self.acquire_permits(index, &step).await;
         }

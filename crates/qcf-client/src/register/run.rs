@@ -152,7 +152,13 @@ async fn run_attempt(
             Err(error) = supervise(operation, &state, options, on_event) => Err(error),
             Some(()) = discard => Err(RegisterError::Replaced),
         };
-        state.send_modify(|state| state.is_finished = true);
+        state.send_modify(|state| {
+            // The servers that have refused mail no code unless the next call asks them again.
+            if matches!(result, Err(RegisterError::Overloaded { .. })) {
+                state.edit_attempt().is_challenged = false;
+            }
+            state.is_finished = true;
+        });
         Ok::<_, ProfileError>(result)
     };
     // The last save ends before this call does, so that none follows the deletion of the attempt.

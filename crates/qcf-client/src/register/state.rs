@@ -72,6 +72,10 @@ pub(super) struct Server {
     pub timeout_count: u32,
     /// Whether its last attempt found it unreachable, together with more servers than may fail.
     pub is_down: bool,
+    /// Whether its last attempt found it unreachable.
+    pub is_unreachable: bool,
+    /// Whether it refused its last attempt with [`Refusal::Overloaded`].
+    pub is_overloaded: bool,
     /// The indexes that it has had since the claim's time, one of which its mail names.
     code_indexes: BTreeSet<ServerIndex>,
     /// The codes that it has refused, and that another server may accept.

@@ -100,7 +100,9 @@ impl Attempt {
         let (responses, earlier) = (&mut stored.responses, &base.responses);
         responses.emails.retain(|email| !earlier.emails.contains(email));
         responses.emails.extend(self.responses.emails);
-        stored.is_challenged |= self.is_challenged;
+        if self.is_challenged != base.is_challenged {
+            stored.is_challenged = self.is_challenged;
+        }
         stored.device_name = self.device_name;
         if self.delegate_key.is_some() {
             return;

@@ -174,6 +174,12 @@ impl ChallengeWork {
         let challenge = claim.compute_work_challenge(network, self.time_s);
         self.work.verify(&challenge, difficulty).then_some(()).ok_or(Refusal::InvalidWork)
     }
+
+    /// Returns the value by which every overloaded server selects the same registrations.
+    pub fn compute_rank(&self, claim: &Claim, network: &Network) -> f64 {
+        let difficulty = network.get_config().parameters.challenge_difficulty;
+        self.work.compute_rank(&claim.compute_work_challenge(network, self.time_s), difficulty)
+    }
 }
 
 pub(super) fn check_claim_time(time_s: u32, now_s: u32) -> Result<(), Refusal> {

@@ -102,6 +102,9 @@ pub enum Refusal {
     OtherGeneration,
     #[error("the claim does not revoke, or the key that the proof names has not signed it")]
     InvalidDelegation,
+    /// Answers only the first step that costs CPU time: a challenge, or an email.
+    #[error("the server has more registrations than it can finish")]
+    Overloaded,
 }
 
 impl Step {

@@ -1,6 +1,9 @@
 //! The challenge proof: a code that is a MAC of the claim, mailed once for each proof of work.
 
-use std::{collections::BTreeSet, time::SystemTime};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
 
 use parking_lot::Mutex;
 use qcf_crypto::{ed25519, hash::derive_key};
@@ -19,7 +22,7 @@ use qcf_protocol::{
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use super::{Context, Failure, StepResult};
+use super::{Context, Failure, StepResult, admission::admit_registration};
 
 /// 700 registrations a second for the lifetime of their work, in about 20 MB.
 const MAX_SPENT_WORK_COUNT: usize = 1 << 19;
@@ -45,9 +48,16 @@ impl Challenger {
     }
 
     /// Queues the challenge mail, unless `work` has already paid for one. The answer is the same.
-    pub fn send_code(&self, claim: &Claim, work: &ChallengeWork, context: &Context) -> StepResult {
+    pub fn send_code(
+        &self,
+        claim: &Claim,
+        work: &ChallengeWork,
+        backlog: Duration,
+        context: &Context,
+    ) -> StepResult {
         let queue = self.queue.as_ref().ok_or(Refusal::MailDisabled)?;
         let network = &context.network;
+        admit_registration(backlog, || work.compute_rank(claim, network))?;
         work.verify(claim, network, context.get_time_s())?;
         // The puzzle identifies the work: another solution of it pays for nothing more.
         let puzzle = claim.compute_work_challenge(network, work.time_s);

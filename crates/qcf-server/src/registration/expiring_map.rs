@@ -1,4 +1,4 @@
-//! The map in which an intake server holds recent messages, bounded in size and in time.
+//! The map in which a server holds recent messages and tokens, bounded in size and in time.
 
 use std::{hash::Hash, time::Duration};
 
@@ -11,9 +11,8 @@ const RETENTION: Duration = Duration::from_secs(900);
 const MAX_ENTRY_COUNT: usize = 4096;
 const MAX_TOTAL_BYTES: usize = 128 << 20;
 
-/// Holds the latest entries within [`MAX_ENTRY_COUNT`] and [`MAX_TOTAL_BYTES`], in order of
-/// insertion.
-pub(super) struct ExpiringMap<K, V> {
+/// Holds the latest entries within `CAPACITY` and [`MAX_TOTAL_BYTES`], in order of insertion.
+pub(super) struct ExpiringMap<K, V, const CAPACITY: usize = MAX_ENTRY_COUNT> {
     entries: LinkedHashMap<K, Entry<V>>,
     total_bytes: usize,
 }
@@ -24,13 +23,13 @@ struct Entry<V> {
     value: V,
 }
 
-impl<K, V> Default for ExpiringMap<K, V> {
+impl<K, V, const CAPACITY: usize> Default for ExpiringMap<K, V, CAPACITY> {
     fn default() -> Self {
         Self { entries: LinkedHashMap::new(), total_bytes: 0 }
     }
 }
 
-impl<K: Eq + Hash, V> ExpiringMap<K, V> {
+impl<K: Eq + Hash, V, const CAPACITY: usize> ExpiringMap<K, V, CAPACITY> {
     pub fn get(&self, key: &K) -> Option<&V> {
         self.entries.get(key).map(|entry| &entry.value)
     }
@@ -40,7 +39,7 @@ impl<K: Eq + Hash, V> ExpiringMap<K, V> {
         self.remove(&key);
         self.entries.insert(key, Entry { insertion_time: Instant::now(), heap_bytes, value });
         self.total_bytes += heap_bytes;
-        while self.entries.len() > MAX_ENTRY_COUNT || self.total_bytes > MAX_TOTAL_BYTES {
+        while self.entries.len() > CAPACITY || self.total_bytes > MAX_TOTAL_BYTES {
             self.remove_oldest();
         }
     }
@@ -72,7 +71,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn map_is_bounded_in_size_and_time() {
-        let mut map = ExpiringMap::default();
+        let mut map = ExpiringMap::<_, _>::default();
         map.insert(0, (), 0);
         (0..2 * MAX_ENTRY_COUNT).for_each(|_| map.insert(1, (), 0));
         assert!(map.get(&0).is_some(), "one key displaced another");

@@ -2,11 +2,13 @@
 //!
 //! Nothing here writes to disk or logs a request. `docs/reference/registration.md` describes the exchange.
 
+mod admission;
 mod challenge;
 mod config;
 mod email;
 mod expiring_map;
 mod intake;
+mod issued_tokens;
 mod shares;
 mod step_pool;
 
@@ -31,9 +33,11 @@ use qcf_protocol::{
 pub use self::config::{IntakeConfig, MailConfig};
 pub(crate) use self::shares::issue_probe_share;
 use self::{
+    admission::{admit_registration, compute_email_rank},
     challenge::Challenger,
     email::EmailVerifier,
     intake::ProofStore,
+    issued_tokens::IssuedTokens,
     step_pool::{Stage, StepPool},
 };
 
@@ -71,6 +75,7 @@ struct State {
     challenger: Challenger,
     checkpoints: CertificateCache,
     email_verifier: EmailVerifier,
+    issued_tokens: IssuedTokens,
     /// `None` unless this server is an intake server.
     proof_store: Option<ProofStore>,
     limits: RegistrarLimits,
@@ -80,7 +85,7 @@ struct State {
 
 /// Why a step gets no positive answer.
 enum Failure {
-    /// Repeating the request in this epoch gives the same answer.
+    /// Repeating the request at once gives the same answer.
     Refused(Refusal),
     Rejected(Rejection),
 }
@@ -111,6 +116,7 @@ impl Registrar {
                 identity_key.clone(),
                 limits.verification_count,
             ),
+            issued_tokens: IssuedTokens::default(),
             proof_store: config.intake.as_ref().map(|_| ProofStore::default()),
             limits,
             step_pool: StepPool::default(),
@@ -154,8 +160,10 @@ impl Registrar {
             delegation.as_ref().map_or_else(|| claim.clone(), |it| it.get_proof_claim(&claim));
         match step {
             Step::Challenge(work) => {
-                let send_code = move || state.challenger.send_code(&proof_claim, &work, &context);
-                self.run_on_step_pool(Stage::First, send_code).await
+                let backlog = state.step_pool.estimate_backlog();
+                let send_code =
+                    move || state.challenger.send_code(&proof_claim, &work, backlog, &context);
+                self.run_on_step_pool(Stage::Challenge, send_code).await
             }
             Step::RedeemCode(candidates) => {
                 state.challenger.check_code(&proof_claim, &candidates, &context)?;
@@ -166,13 +174,25 @@ impl Registrar {
                 self.collect_email(&proof_claim, max_bytes as usize, &context)
             }
             Step::RedeemEmail(message) => {
+                let backlog = state.step_pool.estimate_backlog();
+                admit_registration(backlog, || compute_email_rank(&proof_claim, &context))?;
                 state.email_verifier.check_claim(&proof_claim, &message, &context.network).await?;
                 self.issue_token(claim, delegation, context).await
             }
             Step::CollectShares(request) => {
-                let release =
-                    move || shares::release_shares(&claim, &request, &context, &state.checkpoints);
-                let response = self.run_on_step_pool(Stage::Later, release).await?;
+                let is_token_known =
+                    state.issued_tokens.redeem_token(&context.network, &claim, &request.token);
+                let stage = if is_token_known { Stage::Shares } else { Stage::RepeatedShares };
+                let release = move || {
+                    shares::release_shares(
+                        &claim,
+                        &request,
+                        is_token_known,
+                        &context,
+                        &state.checkpoints,
+                    )
+                };
+                let response = self.run_on_step_pool(stage, release).await?;
                 self.0.registration_count.fetch_add(1, Ordering::Relaxed);
                 Ok(response)
             }
@@ -190,13 +210,16 @@ impl Registrar {
         delegation: Option<Box<Delegation>>,
         context: Context,
     ) -> StepResult {
+        let state = self.0.clone();
         let sign_token = move || {
             if let Some(delegation) = delegation {
                 delegation.verify(&context.network, &context.revocations, &claim)?;
             }
-            Ok(RegistrationResponse::Token(context.sign_token(&claim)))
+            let token = context.sign_token(&claim);
+            state.issued_tokens.record_token(&context.network, &claim, &token);
+            Ok(RegistrationResponse::Token(token))
         };
-        self.run_on_step_pool(Stage::Later, sign_token).await
+        self.run_on_step_pool(Stage::Token, sign_token).await
     }
 
     async fn run_on_step_pool(

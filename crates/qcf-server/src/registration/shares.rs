@@ -12,10 +12,11 @@ use subtle::ConstantTimeEq;
 use super::{Context, StepResult};
 
 /// Releases key shares and the sender token, for this server's own token and a saved notice. The
-/// cheap checks come first.
+/// cheap checks come first. `is_token_known` says that this process has issued the token for `claim`.
 pub(super) fn release_shares(
     claim: &Claim,
     request: &ShareRequest,
+    is_token_known: bool,
     context: &Context,
     checkpoints: &CertificateCache,
 ) -> StepResult {
@@ -28,7 +29,7 @@ pub(super) fn release_shares(
         return Err(Refusal::OtherGeneration.into());
     }
     // A BLS signature is unique, and signing again takes a fifth of the time of verifying.
-    if !bool::from(context.sign_token(claim).0.ct_eq(&request.token.0)) {
+    if !is_token_known && !bool::from(context.sign_token(claim).0.ct_eq(&request.token.0)) {
         return Err(Refusal::InvalidToken.into());
     }
     request.verify_sealing_key(network, claim)?;

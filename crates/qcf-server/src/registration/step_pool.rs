@@ -1,35 +1,70 @@
 //! Runs the registration steps that take milliseconds of CPU time, off the runtime's threads.
 
-use std::sync::Arc;
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use parking_lot::Mutex;
 use qcf_io::panics::catch_panic;
 use qcf_protocol::Rejection;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
-/// With the later steps of those registrations, about half a second on two cores. Further ones are shed.
-const MAX_QUEUED_FIRST_STEP_COUNT: usize = 128;
-/// About two seconds of share requests on two cores, and the notices of several blocks.
-const MAX_QUEUED_LATER_STEP_COUNT: usize = 768;
+/// The mean duration of a stage follows about this many of its last steps.
+const AVERAGED_STEP_COUNT: u32 = 64;
+/// A longer step counts as this long. The process was probably stopped meanwhile.
+const MAX_STEP_DURATION: Duration = Duration::from_millis(500);
 
-/// Each stage has its own slots in one queue. Under overload only new registrations are shed, and they
-/// enter at the rate at which the others finish, so the servers' work on a registration is not wasted.
-#[derive(Clone, Copy)]
+/// Each stage has its own queue, and the queues share the threads' time by their weights. So a flood of
+/// one stage stops no other, and the cheap steps do not wait behind the shares.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Stage {
-    /// The request for a challenge mail.
-    First,
-    /// A token or shares, for which the address has been proven.
-    Later,
+    Challenge,
+    Token,
+    /// The first request for shares with a token that this process has issued.
+    Shares,
+    /// Any other request for shares. Anyone can send these without limit.
+    RepeatedShares,
 }
 
-pub(super) struct StepPool {
+#[derive(Default)]
+pub(super) struct StepPool(Arc<Mutex<Queues>>);
+
+#[derive(Default)]
+struct Queues {
     /// By stage.
-    slots: [Arc<Semaphore>; 2],
+    queues: [Queue; Stage::ALL.len()],
+    /// That of the queue whose step started last.
+    virtual_time: Duration,
 }
 
-impl Default for StepPool {
-    fn default() -> Self {
-        let counts = [MAX_QUEUED_FIRST_STEP_COUNT, MAX_QUEUED_LATER_STEP_COUNT];
-        Self { slots: counts.map(|count| Arc::new(Semaphore::new(count))) }
+#[derive(Default)]
+struct Queue {
+    steps: VecDeque<QueuedStep>,
+    /// The duration of its steps so far, divided by its weight.
+    virtual_time: Duration,
+    /// It includes the time that other threads had the core.
+    mean_duration: Duration,
+}
+
+/// Returns false if the client has cancelled the step.
+type QueuedStep = Box<dyn FnOnce() -> bool + Send>;
+
+impl Stage {
+    const ALL: [Self; 4] = [Self::Challenge, Self::Token, Self::Shares, Self::RepeatedShares];
+
+    /// Further steps are shed, and their clients repeat them.
+    fn get_max_queue_length(self) -> usize {
+        match self {
+            // About 7 s on four cores, which admission control leaves to bursts.
+            Self::Shares => 2048,
+            _ => 512,
+        }
+    }
+
+    fn get_weight(self) -> u32 {
+        if self == Self::Shares { 4 } else { 1 }
     }
 }
 
@@ -41,25 +76,75 @@ impl StepPool {
         stage: Stage,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Rejection> {
-        let slots = self.slots[stage as usize].clone();
-        let slot = slots.try_acquire_owned().map_err(|_| Rejection::Overloaded)?;
         let (reply, receiver) = oneshot::channel();
-        // The closure holds the slot, because it stays queued if the client cancels.
+        let step = move || {
+            let result = (!reply.is_closed()).then(|| catch_panic(step));
+            result.flatten().map(|result| reply.send(result)).is_some()
+        };
+        self.0.lock().push_step(stage, Box::new(step))?;
+        let queues = self.0.clone();
         rayon::spawn_fifo(move || {
-            let _slot = slot;
-            if !reply.is_closed()
-                && let Some(result) = catch_panic(step)
-            {
-                let _ = reply.send(result);
+            let Some((stage, step)) = queues.lock().pop_step() else { return };
+            let start = Instant::now();
+            if step() {
+                queues.lock().record_duration(stage, start.elapsed());
             }
         });
         receiver.await.map_err(|_| Rejection::Unavailable)
+    }
+
+    /// Returns how long all threads would need for the queued steps of [`Stage::Shares`].
+    pub(super) fn estimate_backlog(&self) -> Duration {
+        self.0.lock().estimate_backlog(rayon::current_num_threads())
+    }
+
+    /// Queues a step that no thread takes while another stage has any.
+    #[cfg(test)]
+    pub(super) fn set_backlog(&self, backlog: Duration) {
+        let queue = &mut self.0.lock().queues[Stage::Shares as usize];
+        queue.steps = [Box::new(|| true) as QueuedStep].into();
+        queue.mean_duration = backlog * rayon::current_num_threads() as u32;
+        queue.virtual_time = Duration::MAX;
+    }
+}
+
+impl Queues {
+    fn push_step(&mut self, stage: Stage, step: QueuedStep) -> Result<(), Rejection> {
+        let queue = &mut self.queues[stage as usize];
+        if queue.steps.len() >= stage.get_max_queue_length() {
+            return Err(Rejection::Overloaded);
+        }
+        // An idle queue accumulates no credit.
+        queue.virtual_time = queue.virtual_time.max(self.virtual_time);
+        queue.steps.push_back(step);
+        Ok(())
+    }
+
+    fn pop_step(&mut self) -> Option<(Stage, QueuedStep)> {
+        let (stage, queue) = (Stage::ALL.into_iter().zip(&mut self.queues))
+            .filter(|(_, queue)| !queue.steps.is_empty())
+            .min_by_key(|(_, queue)| queue.virtual_time)?;
+        self.virtual_time = queue.virtual_time;
+        Some((stage, queue.steps.pop_front()?))
+    }
+
+    fn record_duration(&mut self, stage: Stage, duration: Duration) {
+        let queue = &mut self.queues[stage as usize];
+        let duration = duration.min(MAX_STEP_DURATION);
+        queue.virtual_time += duration / stage.get_weight();
+        queue.mean_duration =
+            (queue.mean_duration * (AVERAGED_STEP_COUNT - 1) + duration) / AVERAGED_STEP_COUNT;
+    }
+
+    fn estimate_backlog(&self, thread_count: usize) -> Duration {
+        let queue = &self.queues[Stage::Shares as usize];
+        queue.mean_duration.mul_f64(queue.steps.len() as f64 / thread_count as f64)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::mpsc, time::Duration};
+    use std::sync::mpsc;
 
     use futures::FutureExt;
     use parking_lot::RwLock;
@@ -78,12 +163,16 @@ mod tests {
             let mut request = Box::pin(tokio::task::unconstrained(pool.run(stage, step)));
             (request.as_mut().now_or_never(), request)
         };
+        // Each thread takes one of these, and waits at the gate.
         let mut requests = Vec::new();
-        for (stage, count) in [
-            (Stage::First, MAX_QUEUED_FIRST_STEP_COUNT),
-            (Stage::Later, MAX_QUEUED_LATER_STEP_COUNT),
-        ] {
-            requests.extend((0..count).map(|_| start_step(stage)));
+        for _ in 0..rayon::current_num_threads() {
+            requests.push(start_step(Stage::Token));
+            while pool.0.lock().queues.iter().any(|queue| !queue.steps.is_empty()) {
+                std::thread::yield_now();
+            }
+        }
+        for stage in Stage::ALL {
+            requests.extend((0..stage.get_max_queue_length()).map(|_| start_step(stage)));
             assert!(requests.iter().all(|(result, _)| result.is_none()));
             assert_eq!(start_step(stage).0, Some(Err(Rejection::Overloaded)));
         }
@@ -93,5 +182,46 @@ mod tests {
             let finished = finished_steps.recv_timeout(Duration::from_secs(30));
             assert!(finished.is_ok(), "only {finished_count} steps ran");
         }
+    }
+
+    fn fill_queue(queues: &mut Queues, stage: Stage) {
+        while queues.push_step(stage, Box::new(|| true)).is_ok() {}
+    }
+
+    /// Runs steps for a second while `stages` are full, and returns the count of each stage.
+    fn count_steps(queues: &mut Queues, stages: &[Stage]) -> [u32; 4] {
+        let (mut counts, mut time) = ([0; 4], Duration::ZERO);
+        while time < Duration::from_secs(1) {
+            stages.iter().for_each(|stage| fill_queue(queues, *stage));
+            let (stage, _) = queues.pop_step().unwrap();
+            let duration = Duration::from_micros([500, 250, 5000, 5000][stage as usize]);
+            queues.record_duration(stage, duration);
+            counts[stage as usize] += 1;
+            time += duration;
+        }
+        counts
+    }
+
+    #[test]
+    fn floods_of_the_other_stages_leave_the_shares_over_half_of_the_time() {
+        let mut queues = Queues::default();
+        assert_eq!(count_steps(&mut queues, &[Stage::Shares]), [0, 0, 200, 0]);
+        let counts = count_steps(&mut queues, &Stage::ALL);
+        for (count, expected) in counts.into_iter().zip([286, 571, 114, 29]) {
+            assert!(count.abs_diff(expected) <= expected / 20, "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn backlog_counts_only_first_requests_for_shares() {
+        let mut queues = Queues::default();
+        for stage in [Stage::Challenge, Stage::Token, Stage::RepeatedShares, Stage::Shares] {
+            assert_eq!(queues.estimate_backlog(4), Duration::ZERO);
+            (0..1000).for_each(|_| queues.record_duration(stage, Duration::from_millis(10)));
+            fill_queue(&mut queues, stage);
+        }
+        assert_eq!(queues.estimate_backlog(4).as_millis() / 100, 51);
+        queues.record_duration(Stage::Shares, Duration::from_secs(600));
+        assert!(queues.estimate_backlog(4) < Duration::from_secs(10));
     }
 }

@@ -87,6 +87,30 @@ fn get_code_counts(result: Result<Registered, Error>) -> (usize, usize) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn call_after_an_overload_asks_for_the_missing_mails() {
+    let fixture = Fixture::start(4).await;
+    assert_eq!(get_code_counts(resume(&fixture, [], RegisterOptions::default()).await), (0, 0));
+    let codes = fixture.read_codes(4).await.into_iter().filter(|code| code.server_index >= 2);
+    let overload: Lie = Arc::new(|_, _, _| Some(Refused(Refusal::Overloaded)));
+    fixture.lies.lock().extend([(0, overload.clone()), (1, overload)]);
+    let options = RegisterOptions { resend: true, ..RegisterOptions::default() };
+    let error = resume(&fixture, codes, options).await.err();
+    assert!(matches!(error, Some(Error::Register(RegisterError::Overloaded { .. }))), "{error:?}");
+
+    let (sender, mut challenged_servers) = mpsc::unbounded_channel();
+    let record_challenge: Lie = Arc::new(move |index, request, response| {
+        if matches!(request.step, Step::Challenge(_)) {
+            sender.send(index).unwrap();
+        }
+        Some(response)
+    });
+    fixture.lies.lock().extend((0..4).map(|index| (index, record_challenge.clone())));
+    assert_eq!(get_code_counts(resume(&fixture, [], RegisterOptions::default()).await), (2, 0));
+    let indexes = std::iter::from_fn(|| challenged_servers.try_recv().ok());
+    assert_eq!(BTreeSet::from_iter(indexes), [0, 1].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_proof_of_work_buys_one_mail_from_each_server() {
     let fixture = Fixture::start(4).await;
     let (claim, _) = fixture.create_claim(1);

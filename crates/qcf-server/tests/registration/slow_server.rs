@@ -40,6 +40,9 @@ enum Fault {
     WithholdsCode,
     /// They are the first f to be shown the email, and refuse it. Each of those uploads takes 3 minutes.
     RefusesEmail,
+    ClaimsOverload,
+    /// The relays do not reach them.
+    Dead,
 }
 
 /// What server f does.
@@ -53,6 +56,8 @@ enum Delay {
     Outage,
     /// It is in time, but every server refuses records as overloaded for this many seconds.
     FullBlocks(u64),
+    /// It refuses a registration's requests as overloaded for this many seconds.
+    Overload(u64),
 }
 
 struct SlowNetwork {
@@ -143,10 +148,20 @@ impl Transport for SlowNetwork {
         if usize::from(index) < roster.get_fault_limit() && self.fault == Fault::Silent {
             return pending().await;
         }
+        let overload = Response::Registration(RegistrationResponse::Refused(Refusal::Overloaded));
+        if usize::from(index) < roster.get_fault_limit() && self.fault == Fault::ClaimsOverload {
+            return Ok(TransportResponse::from_response(overload));
+        }
+        if usize::from(index) < roster.get_fault_limit() && self.fault == Fault::Dead {
+            return Err(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true });
+        }
         if usize::from(index) == roster.get_fault_limit() {
             match self.delay {
+                Delay::Overload(seconds) if self.start.elapsed().as_secs() < seconds => {
+                    return Ok(TransportResponse::from_response(overload));
+                }
                 Delay::Latency(seconds) => sleep(Duration::from_secs(seconds)).await,
-                Delay::FullBlocks(_) => {}
+                Delay::FullBlocks(_) | Delay::Overload(_) => {}
                 Delay::Pause(seconds) if self.start.elapsed().as_secs() >= seconds => {}
                 _ => {
                     return Err(TransportError {
@@ -235,6 +250,29 @@ fn full_blocks_cost_only_time_until_a_slow_server_would_have_failed() {
         result.is_err() && (108..=120).contains(&duration.as_secs()),
         "{result:?} after {duration:?}"
     );
+}
+
+/// journal/decisions/registration-admission.md
+#[test]
+fn overload_ends_the_registration_once_liars_alone_cannot_be_the_cause() {
+    for (fault, expected_s) in [(Fault::ClaimsOverload, 0), (Fault::Dead, 12), (Fault::Silent, 108)]
+    {
+        let (result, duration) = run_registration(7, false, fault, Delay::Overload(u64::MAX));
+        assert!(matches!(result, Err(RegisterError::Overloaded { .. })), "{fault:?}: {result:?}");
+        assert_eq!(duration.as_secs(), expected_s, "{fault:?}");
+    }
+}
+
+#[test]
+fn claims_of_overload_beside_a_slow_server_cost_only_time() {
+    for (fault, delay) in [
+        (Fault::ClaimsOverload, Delay::Latency(40)),
+        (Fault::ClaimsOverload, Delay::Pause(5)),
+        (Fault::Silent, Delay::Overload(30)),
+    ] {
+        let (result, _) = run_registration(7, false, fault, delay);
+        assert!(result.is_ok(), "{fault:?}, {delay:?}: {result:?}");
+    }
 }
 
 /// Of 10 servers, three are faulty, and so are three of the four intakes.

@@ -209,6 +209,11 @@ fn add_advice(error: Error) -> CommandError {
         Error::Register(error @ RegisterError::LegacyNetwork) => {
             (error, Exit::Failed, "No server has seen the address.")
         }
+        Error::Register(error @ RegisterError::Overloaded { .. }) => (
+            error,
+            Exit::Failed,
+            "The same command continues, and codes that have arrived stay valid.",
+        ),
         Error::Register(error @ RegisterError::Replaced) => (error, Exit::Failed, REPLACED_ADVICE),
         Error::Register(error) => (error, Exit::Failed, "Run the command again to continue."),
         error => return convert_error(error),
