@@ -44,6 +44,22 @@ pub struct PreparedKey {
 #[derive(Clone)]
 pub struct Ephemeral(Zeroizing<[u8; 32]>);
 
+/// Hashes each identity to G2 once. It serves one request, whose records and key shares have identities
+/// in common.
+#[derive(Default)]
+pub struct IdentityCache(Vec<(Vec<u8>, G2Affine)>);
+
+impl IdentityCache {
+    pub(crate) fn hash_identity(&mut self, identity: &[u8]) -> G2Affine {
+        if let Some((_, point)) = self.0.iter().find(|(known, _)| known == identity) {
+            return *point;
+        }
+        let point = hash_identity(identity);
+        self.0.push((identity.to_vec(), point));
+        point
+    }
+}
+
 impl G1Bytes {
     /// Refuses the identity and every point outside the prime-order subgroup.
     pub fn decode(&self) -> Result<G1Affine, CryptoError> {
@@ -67,9 +83,18 @@ impl MasterPublicKey {
 
     /// Returns U and the secret that the key of `identity` recovers from it.
     pub fn encapsulate(&self, identity: &[u8], ephemeral: &Ephemeral) -> (G1Bytes, SharedSecret) {
+        self.encapsulate_with_cache(identity, ephemeral, &mut IdentityCache::default())
+    }
+
+    pub fn encapsulate_with_cache(
+        &self,
+        identity: &[u8],
+        ephemeral: &Ephemeral,
+        cache: &mut IdentityCache,
+    ) -> (G1Bytes, SharedSecret) {
         let point = ephemeral.get_point();
         let blinded_key = G1Affine::from(self.0 * ephemeral.get_scalar());
-        let value = Lines::new(&hash_identity(identity)).pair(&blinded_key);
+        let value = Lines::new(&cache.hash_identity(identity)).pair(&blinded_key);
         (point, derive_secret(identity, &point, &value))
     }
 }

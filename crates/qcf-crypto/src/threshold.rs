@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     CryptoError,
-    ibe::{G1Bytes, IdentityKey, hash_identity},
+    ibe::{G1Bytes, IdentityCache, IdentityKey, hash_identity},
 };
 
 /// The size of one compressed key share.
@@ -62,10 +62,18 @@ impl MasterShare {
 
     /// Returns the compressed key shares of `identities`, concatenated.
     pub fn issue_key_shares(&self, identities: &[impl AsRef<[u8]>]) -> Zeroizing<Vec<u8>> {
+        self.issue_key_shares_with_cache(identities, &mut IdentityCache::default())
+    }
+
+    pub fn issue_key_shares_with_cache(
+        &self,
+        identities: &[impl AsRef<[u8]>],
+        cache: &mut IdentityCache,
+    ) -> Zeroizing<Vec<u8>> {
         let scalar = self.get_scalar();
         let mut bytes = Zeroizing::new(Vec::with_capacity(identities.len() * KEY_SHARE_SIZE));
         for identity in identities {
-            bytes.extend((hash_identity(identity.as_ref()) * scalar).to_compressed());
+            bytes.extend((cache.hash_identity(identity.as_ref()) * scalar).to_compressed());
         }
         bytes
     }

@@ -1,7 +1,11 @@
 //! The record that tells an address's owner of a registration, and the proof that it is saved.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qcf_crypto::{ed25519, hash::derive_key, ibe::Ephemeral};
+use qcf_crypto::{
+    ed25519,
+    hash::derive_key,
+    ibe::{Ephemeral, IdentityCache},
+};
 
 use super::{
     CLAIM_LIFETIME_S, Claim, DeviceName, NOTICE_LIFETIME_S, OwnershipCertificate, Refusal,
@@ -112,6 +116,17 @@ impl Notice {
         period: u32,
         expiry_s: u32,
     ) -> Submission {
+        self.encrypt_record(network, address, period, expiry_s, &mut IdentityCache::default())
+    }
+
+    fn encrypt_record(
+        &self,
+        network: &Network,
+        address: &Address,
+        period: u32,
+        expiry_s: u32,
+        cache: &mut IdentityCache,
+    ) -> Submission {
         let layout = network.get_latest_layout(period);
         let log = LogId { period, mailbox: layout.get_mailbox(&network.select_mailbox(address)) };
         let body =
@@ -122,10 +137,14 @@ impl Notice {
             true => Ephemeral::from_seed(&derive_key("qcf-v1-archive-seed", &self.seed, &[])),
             false => Ephemeral::from_seed(&self.seed),
         };
-        let recipient = (address, self.certificate.get_key_generation());
-        let (record, _) = Record::encrypt_for_generation(
-            network, recipient, log, expiry_s, &ephemeral, &plaintext,
+        let identity = network.encode_generation_identity(
+            period,
+            address,
+            self.certificate.get_key_generation(),
         );
+        let (point, secret) =
+            network.get_master_public_key().encapsulate_with_cache(&identity, &ephemeral, cache);
+        let record = Record::seal(&secret, &point, log, expiry_s, &plaintext);
         Submission { log, record, work: None }
     }
 
@@ -175,16 +194,22 @@ impl PostedNotice {
         claim: &Claim,
         network: &Network,
         now_s: u32,
+        identity_cache: &mut IdentityCache,
         verify_checkpoint: impl Fn(&Checkpoint) -> Result<VerifiedCheckpoint, VerifyError>,
     ) -> Result<(), Refusal> {
         let Self { notice, receipt, archive_receipt } = self;
         if self.is_expired(network, now_s) {
             return Err(Refusal::NoticeExpired);
         }
-        let is_saved = |receipt: &ReceiptProof| {
+        let mut is_saved = |receipt: &ReceiptProof| {
             let expiry_s = receipt.record.get_expiry_s();
-            let expected =
-                notice.create_submission(network, &claim.address, receipt.log.period, expiry_s);
+            let expected = notice.encrypt_record(
+                network,
+                &claim.address,
+                receipt.log.period,
+                expiry_s,
+                identity_cache,
+            );
             let verify_inclusion = |verified: VerifiedCheckpoint| {
                 let checkpoint = verified.get_checkpoint().clone();
                 ReceiptProof { checkpoint, ..receipt.clone() }.verify_under(network, verified)

@@ -1,7 +1,7 @@
 //! The only code that uses the master share.
 
 use qcf_ceremony::RosterKeys;
-use qcf_crypto::threshold::MasterShare;
+use qcf_crypto::{ibe::IdentityCache, threshold::MasterShare};
 use qcf_net::core::CertificateCache;
 use qcf_protocol::{
     Network, Rejection,
@@ -33,14 +33,19 @@ pub(super) fn release_shares(
         return Err(Refusal::InvalidToken.into());
     }
     request.verify_sealing_key(network, claim)?;
-    request.notice.verify(claim, network, context.get_time_s(), |checkpoint| {
-        checkpoints.verify_header(network, checkpoint)
-    })?;
+    let mut identity_cache = IdentityCache::default();
+    request.notice.verify(
+        claim,
+        network,
+        context.get_time_s(),
+        &mut identity_cache,
+        |checkpoint| checkpoints.verify_header(network, checkpoint),
+    )?;
 
     let master_share = load_master_share(&context.keys)?;
     let tables = request.notice.list_key_tables(claim, network);
     let identities = claim.encode_table_identities(network, &tables, &request.history);
-    let mut shares = master_share.issue_key_shares(&identities);
+    let mut shares = master_share.issue_key_shares_with_cache(&identities, &mut identity_cache);
     shares.extend(context.keys.signing_key.sign(&claim.encode_sender_message(network)).0);
     let info = ShareRequest::encode_sealing_info(network, claim, context.index);
     let sealed = request.sealing_key.seal(&info, &shares, &mut rand::rng());
