@@ -90,6 +90,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | Entry | Subject | State |
 |---|---|---|
 | [registration](decisions/registration.md) | Registration: one claim, a notice that cannot be hidden, and mail that cannot be replayed | Current, but its notice is superseded by [devices](decisions/devices.md) |
+| [registration-admission](decisions/registration-admission.md) | Refusing the same registrations at every server | Current |
 | [devices](decisions/devices.md) | Notices that last as long as their keys | Current |
 | [revocation](decisions/revocation.md) | Revocation | Current |
 | [revocation-delegation](decisions/revocation-delegation.md) | Resuming a revocation without trusting the disk | Current |

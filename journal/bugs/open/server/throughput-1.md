@@ -13,6 +13,9 @@ The cores are the next limit. The pool that issues shares took 0.6 core for that
 
 **At full size after those changes** (b3127c9a, one run of `shutdown`), no send failed, and their p99 fell from 6.8 to 3.4 s. But 44,003 of 54,000 registrations failed, which is more than before.
 Those whose errors the report lists had codes from too few servers after the lab's 30 s. None that began after 80 s finished, but for a few. So the computed 150 a second were too hopeful: about 55 finished on average.
-With 13 down, a registration needs a code from every server. The likely cause is that each server sheds other challenges, and so spends its time on registrations that cannot finish. Relays could admit only as many as finish, which is not built.
+With 13 down, a registration needs a code from every server. The likely cause is that each server sheds other challenges, and so spends its time on registrations that cannot finish.
 
 **Test.** None fails for this rate, which needs 40 machines.
+
+**Admission control.** Servers now refuse the same new registrations while their shares are behind, and the client reports that ([the decision](../../../decisions/registration-admission.md), with its runs).
+`overload_ends_the_registration_once_liars_alone_cannot_be_the_cause` and `servers_refuse_the_same_new_registrations_and_no_later_step` test it. A registration still needs about 7.7 ms of cryptography on every server.
