@@ -30,6 +30,8 @@ const LATE_ROUND_TRIP_COUNT: u64 = 50;
 const MAX_ACTIVE_COUNT: usize = 3;
 /// The timeout doubles whenever that many turns have timed out, this often at most.
 const MAX_DOUBLING_COUNT: usize = 3;
+/// The batches of this many consecutive slots have rotations of one order of authors.
+const ORDER_SLOT_COUNT: u64 = 64;
 
 /// Derives the timeout of a turn from how long recent hops took.
 pub struct TimeoutEstimator {
@@ -160,6 +162,9 @@ impl Penalties {
 /// Returns all servers in the order of the batch, from the one after the last of `authors`. So a silent
 /// server costs a batch one timeout and not one for each hop, and the first hop's attesters are the later
 /// authors.
+///
+/// The first f + 1 servers do all the work of a batch's hops, and the next batch starts after them. With
+/// independent orders, the busiest server would have nearly twice the mean load, and limit the rate.
 pub fn list_hop_order(
     hop: &HopId,
     authors: &[ServerIndex],
@@ -167,8 +172,12 @@ pub fn list_hop_order(
 ) -> Vec<ServerIndex> {
     let mut servers = Vec::from_iter(0..server_count as ServerIndex);
     servers.sort_by_cached_key(|server| {
-        hash_labeled("qcf-v3-author-order", &(hop.batch, hop.attempt, server)).0
+        let slot_group = hop.batch.slot / ORDER_SLOT_COUNT;
+        hash_labeled("qcf-v3-author-order", &(slot_group, hop.attempt, server)).0
     });
+    // Three rotations are about one round, so the factor 2 balances slots with any number of batches.
+    let rotation_count = 2 * (hop.batch.slot % ORDER_SLOT_COUNT) + u64::from(hop.batch.index);
+    servers.rotate_left(rotation_count as usize * get_threshold(server_count) % server_count);
     let last_position = servers.iter().position(|server| Some(server) == authors.last());
     servers.rotate_left(last_position.map_or(0, |position| position + 1));
     servers
@@ -223,6 +232,23 @@ mod tests {
         let order = list_hop_order(&get_hop(0), &[], 7);
         let later_order = list_hop_order(&get_hop(0), &[order[0], order[4]], 7);
         assert_eq!(later_order, [&order[5..], &order[..5]].concat());
+    }
+
+    /// The mean is 4.2 batches. See `journal/decisions/mixing-throughput.md`.
+    #[test]
+    fn twelve_consecutive_batches_give_no_server_over_six() {
+        for slot_batch_count in [1, 2, 3, 4, 36] {
+            let orders = Vec::from_iter((0..60).map(|number: u16| {
+                let (slot, index) = ((number / slot_batch_count).into(), number % slot_batch_count);
+                let hop = HopId { batch: BatchId { slot, index }, attempt: 0, index: 0 };
+                list_hop_order(&hop, &[], 40)
+            }));
+            for (window, server) in orders.windows(12).flat_map(|it| (0..40).map(move |i| (it, i)))
+            {
+                let count = window.iter().filter(|order| order[..14].contains(&server)).count();
+                assert!(count <= 6, "{count} batches, with {slot_batch_count} in each slot");
+            }
+        }
     }
 
     #[test]
