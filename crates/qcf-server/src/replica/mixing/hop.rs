@@ -19,6 +19,7 @@ use super::{
     jobs::JobOutput,
     step::Step,
     stripes::DownloadedHop,
+    workers::Priority,
 };
 use crate::replica::evidence::{Evidence, HopInput};
 use crate::{hooks::MixingFault, replica::time::RoundTrips};
@@ -107,8 +108,7 @@ impl<E: Runtime> Step<E> {
             move |_: &mut _| proof.verify(&key, &context, &input, &output)
         };
         let cost = VERIFICATION_COST * row_count as u32;
-        let Ok(decoded) = self.environment.compute(self.get_priority(false), cost, verify).await?
-        else {
+        let Ok(decoded) = self.environment.compute(Priority::Batch, cost, verify).await? else {
             self.report_invalid_hop(hop, output, proof).await?;
             return Ok(None);
         };
@@ -203,8 +203,7 @@ impl<E: Runtime> Step<E> {
     }
 
     pub async fn load_input(&self) -> anyhow::Result<Arc<DecodedRows>> {
-        let (priority, cost) =
-            (self.get_priority(false), DECODING_COST * self.batch.count_rows() as u32);
+        let cost = DECODING_COST * self.batch.count_rows() as u32;
         let load = async || {
             let kept = self.environment.decoded_outputs.lock().get(&self.id.batch).cloned();
             let digest = self.batch.output.map(|output| output.digest);
@@ -213,12 +212,12 @@ impl<E: Runtime> Step<E> {
             }
             let input = if self.batch.output.is_some() {
                 let rows = self.load_previous_output().await?.clone();
-                self.environment.compute(priority, cost, move |_| rows.decode()).await?
+                self.environment.compute(Priority::Batch, cost, move |_| rows.decode()).await?
             } else {
                 let (rows, context, cover_count) =
                     (self.read_envelope_rows().await?, self.context, self.batch.slot.cover_count);
                 self.environment
-                    .compute(priority, cost, move |_| {
+                    .compute(Priority::Batch, cost, move |_| {
                         DecodedRows::create_first_input(&context, &rows, cover_count)
                     })
                     .await?

@@ -129,7 +129,7 @@ impl JobRequest {
 impl JobTable {
     /// Answers `query` now or once its job ends, and calls `start_job` if that is needed. A job that has
     /// failed or is for another request is replaced only in a later `turn`, and that wait doubles each time.
-    /// Jobs precede this server's own work, which f liars could otherwise postpone forever.
+    /// Otherwise f liars could keep this server's threads busy.
     pub fn handle_query(
         &mut self,
         peers: &Peers,

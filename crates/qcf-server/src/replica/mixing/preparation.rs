@@ -8,7 +8,7 @@ use qcf_mixnet::{DecodedRows, HopContext, MixnetError, Shuffle, ShuffleSecret};
 use qcf_protocol::{Digest, mixing::HopId};
 use rand::rngs::StdRng;
 
-use super::step::Step;
+use super::{step::Step, workers::Priority};
 use crate::hooks::MixingFault;
 
 /// The prices of one row on the meter.
@@ -96,7 +96,7 @@ impl<E: Runtime> Step<E> {
             Ok(())
         };
         let cost = row_cost * self.batch.count_rows() as u32;
-        self.environment.compute(self.get_priority(true), cost, operation).await?
+        self.environment.compute(Priority::Batch, cost, operation).await?
     }
 
     fn create_secret_generator(

@@ -23,6 +23,7 @@ use super::{
     jobs::{BlobReference, JobOutput},
     share_files::load_valid_shares,
     step::Step,
+    workers::Priority,
 };
 use crate::hooks::MixingFault;
 use crate::replica::evidence::Evidence;
@@ -63,7 +64,7 @@ impl<E: Runtime> Step<E> {
         let cost = (COMBINATION_COST * self.threshold as u32 + ATTESTATION_COST)
             * slice.get_row_count() as u32;
         let (result, plaintexts) =
-            self.environment.compute(self.get_priority(true), cost, combine).await??;
+            self.environment.compute(Priority::Batch, cost, combine).await??;
         let (reference, _offered_blob) = self.offer_value(
             index,
             &*plaintexts,
@@ -195,8 +196,7 @@ impl<E: Runtime> Step<E> {
         let verify = move |_: &mut _| {
             (slice.verify_shares(&key_set, &list).ok().filter(|_| list.server == server), list)
         };
-        let (verified, list) =
-            self.environment.compute(self.get_priority(true), cost, verify).await?;
+        let (verified, list) = self.environment.compute(Priority::Batch, cost, verify).await?;
         if let (None, Some(claim)) = (&verified, claim) {
             let output = self.load_previous_output().await?;
             let evidence = Evidence::Shares {
@@ -215,7 +215,7 @@ impl<E: Runtime> Step<E> {
         let Some(key_shares) = self.load_key_shares().await? else { return Ok(None) };
         let (key_set, cost) = (self.key_set.clone(), SHARES_COST * slice.get_row_count() as u32);
         let create = move |rng: &mut _| slice.create_shares(&key_set, &key_shares, rng).ok();
-        self.environment.compute(self.get_priority(false), cost, create).await
+        self.environment.compute(Priority::Batch, cost, create).await
     }
 
     /// Returns `None` if this server has no shares of the key, or `plaintexts` are malformed.
@@ -234,7 +234,7 @@ impl<E: Runtime> Step<E> {
             let result = SliceResult { statement, records: decode_records(&slot, &plaintexts) };
             Some((statement, roster_keys.signing_key.sign(&result.encode_attestation()), share))
         };
-        let attestation = self.environment.compute(self.get_priority(false), cost, attest).await?;
+        let attestation = self.environment.compute(Priority::Batch, cost, attest).await?;
         if let Some((SliceStatement { plaintexts_digest, .. }, ..)) = attestation {
             let (cache, batch) = (self.environment.get_audit_cache().clone(), self.id.batch);
             let save = move || {
@@ -257,7 +257,7 @@ impl<E: Runtime> Step<E> {
             let context = self.create_slice_context(index);
             let cost = DECODING_COST * SLICE_ROW_COUNT.min(output.get_row_count()) as u32;
             let decode = move |_: &mut _| Slice::decode(&context, &output).map(Arc::new);
-            Ok(self.environment.compute(self.get_priority(false), cost, decode).await??)
+            Ok(self.environment.compute(Priority::Batch, cost, decode).await??)
         };
         self.slices[index as usize].get_or_try_init(decode).await.cloned()
     }

@@ -21,7 +21,6 @@ use super::{
     hop::OwnHop,
     jobs::{JobKey, JobOutput, JobTable},
     turns::{Turns, list_hop_order, list_slice_order},
-    workers::Priority,
 };
 use crate::{
     ledger::mixing::{Batch, Hashed, HopOutput},
@@ -207,10 +206,6 @@ impl<E: Runtime> Step<E> {
 
     pub fn get_peer_key(&self, server: ServerIndex) -> PeerKey {
         self.network.get_config().roster.members[usize::from(server)].descriptor.identity_key
-    }
-
-    pub fn get_priority(&self, is_own: bool) -> Priority {
-        Priority::Batch { batch: self.id.batch, is_own }
     }
 
     /// Returns this server, and then the others in the order in which it asks them for the hop or for the

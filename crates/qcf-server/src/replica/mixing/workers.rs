@@ -1,5 +1,5 @@
-//! The threads that mix. They have a low CPU priority, and do one operation at a time, so that the
-//! oldest batch finishes first and only one operation's memory is in use.
+//! The threads that mix. They have a low CPU priority, and do one operation at a time, so that only one
+//! operation's memory is in use.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +9,6 @@ use std::{
 
 use parking_lot::Mutex;
 use qcf_crypto::meter;
-use qcf_protocol::mixing::BatchId;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
@@ -24,11 +23,8 @@ const POOL_SIZES: [(Duration, usize); 3] =
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     KeyGeneration,
-    /// In a batch, the work that a peer waits for precedes this server's own.
-    Batch {
-        batch: BatchId,
-        is_own: bool,
-    },
+    /// These run in the order of arrival. If older batches went first, no timeout would fit the later ones.
+    Batch,
 }
 
 #[derive(Default)]
@@ -140,14 +136,12 @@ mod tests {
     }
 
     #[test]
-    fn the_oldest_batch_runs_first_and_an_abandoned_waiter_is_skipped() {
+    fn key_generation_runs_first_and_an_abandoned_waiter_is_skipped() {
         let queue = WorkerQueue::default();
-        let acquire = |slot| {
-            let priority = Priority::Batch { batch: BatchId { slot, index: 0 }, is_own: false };
-            Box::pin(queue.acquire(priority))
-        };
-        let running = acquire(9).now_or_never().unwrap();
-        let [mut third, mut first, mut second] = [3, 1, 2].map(acquire);
+        let acquire = |priority| Box::pin(queue.acquire(priority));
+        let running = acquire(Priority::Batch).now_or_never().unwrap();
+        let [mut third, mut first, mut second] =
+            [Priority::Batch, Priority::KeyGeneration, Priority::KeyGeneration].map(acquire);
         assert!(
             [&mut third, &mut first, &mut second].into_iter().all(|it| it.now_or_never().is_none())
         );
@@ -155,6 +149,6 @@ mod tests {
         assert!((&mut third).now_or_never().is_none());
         drop(second.now_or_never().unwrap());
         drop(third.now_or_never().unwrap());
-        assert!(acquire(4).now_or_never().is_some());
+        assert!(acquire(Priority::Batch).now_or_never().is_some());
     }
 }
