@@ -30,7 +30,7 @@ const QUERY_TIMEOUT: RoundTrips = RoundTrips(20.0);
 const RETRY_INTERVAL: RoundTrips = RoundTrips(2.0);
 /// More peers are asked this many times within the timeout of a turn.
 const HEDGE_COUNT: u64 = 3;
-/// Once most have answered, the others get as long again, and this much more.
+/// Once most have answered, the others get as long again, this much more, and the time of their queues.
 const STRAGGLER_DELAY: RoundTrips = RoundTrips(10.0);
 /// How long slow transfers can postpone asking more peers, for each row. A link of 1 Mbit/s carries a hop in
 /// that time.
@@ -238,7 +238,7 @@ impl<E: Runtime> Step<E> {
                     environment.penalties.lock().responders.remove_server(server);
                     values.push((server, value));
                     let elapsed_ms = environment.get_now_ms().saturating_sub(start_ms);
-                    let delay_ms = elapsed_ms + environment.convert_to_ms(STRAGGLER_DELAY);
+                    let delay_ms = elapsed_ms + environment.convert_to_ms(STRAGGLER_DELAY) + self.load.get_queue_ms();
                     if values.len() == self.threshold / 2 + 1 && elapsed_ms + delay_ms < interval_ms {
                         timer = create_timer(delay_ms);
                     }

@@ -41,7 +41,7 @@ use qcf_mixnet::KeySet;
 use qcf_protocol::mixing::{BatchId, HopId, ProofKind, Transaction};
 use tokio::sync::mpsc;
 
-use self::{audit_cache::AuditCache, environment::RolePenalties, step::Step};
+use self::{audit_cache::AuditCache, environment::RolePenalties, step::Step, turns::StepLoad};
 pub use self::{
     blobs::{BLOB_PART_SIZE, BlobStore, SLICE_DIGESTS_OFFSET},
     claims::{ClaimedValue, SignedClaim, SliceClaim, hash_check_share, hash_share_list},
@@ -66,8 +66,6 @@ const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 20;
 const MAX_SHUFFLED_BATCH_COUNT: usize = 32;
 /// The batches after the oldest that are decrypted meanwhile, since that takes longer than a short slot.
 const DECRYPTED_AHEAD_COUNT: usize = 4;
-/// One batch in this many ends the oldest penalty of each role.
-const RELEASE_BATCH_COUNT: u8 = 16;
 
 /// What the event loop passes to the mixer.
 pub enum MixerInput {
@@ -88,7 +86,7 @@ struct Mixer<E: Runtime> {
 struct RunningStep {
     queries: mpsc::Sender<JobQuery>,
     start_ms: u64,
-    row_count: usize,
+    load: StepLoad,
     /// That of the shares with which a decryption works. A hop needs no share.
     share_number: Option<u64>,
     _task: AbortOnDrop,
@@ -172,19 +170,29 @@ impl<E: Runtime> Mixer<E> {
                 || step.share_number != find_share_number(tip, mixing, id.batch)
         };
         let steps = Vec::from_iter(self.steps.extract_if(.., is_obsolete));
+        let has_backlog = list_unshuffled_batches(tip, mixing)
+            .any(|(id, _)| due_hops.iter().all(|hop| hop.batch != id));
         for (id, step) in steps {
             if let Some(batch) = mixing.batches.get(&id.batch)
                 && let next = batch.get_next_hop(id.batch)
                 && next.attempt == id.attempt
                 && next.index > id.index
             {
-                self.record_hop(tip, id, batch, &step);
+                self.record_hop(tip, id, batch, &step, has_backlog);
             }
         }
     }
 
     /// Penalizes the servers that the author of the committed hop `id` has passed, and a late author.
-    fn record_hop(&self, tip: &Tip, id: HopId, batch: &Batch, step: &RunningStep) {
+    /// `has_backlog` says that a closed batch waits for its first hop.
+    fn record_hop(
+        &self,
+        tip: &Tip,
+        id: HopId,
+        batch: &Batch,
+        step: &RunningStep,
+        has_backlog: bool,
+    ) {
         let Some((own_index, _)) = tip.membership else { return };
         let (environment, server_count) =
             (&self.environment, tip.network.get_config().roster.members.len());
@@ -200,39 +208,38 @@ impl<E: Runtime> Mixer<E> {
             .filter(|server| !earlier_authors.contains(server))
             .collect::<Vec<_>>();
         let duration_ms = environment.get_now_ms().saturating_sub(step.start_ms);
-        // The first author cannot prepare its hop, and so takes twice as long as the others.
-        if slow_servers.is_empty() && later_authors.len() == 1 && id.index > 0 {
+        // The first author cannot prepare its hop, and so takes twice as long as the others. With a backlog,
+        // a hop is mostly late because of an attester's queue, and each penalty would lengthen the queues.
+        if slow_servers.is_empty() && later_authors.len() == 1 && id.index > 0 && !has_backlog {
             slow_servers
-                .extend(timeouts.is_late(step.row_count, duration_ms).then_some(later_authors[0]));
+                .extend(timeouts.is_late(step.load, duration_ms).then_some(later_authors[0]));
         }
-        timeouts.record_hop(step.row_count, duration_ms);
+        timeouts.record_hop(step.load, duration_ms);
         slow_servers.into_iter().for_each(|it| penalties.authors.add_server(it, server_count));
         let digest = qcf_crypto::hash::hash_labeled("qcf-v3-penalty-release", &id.batch);
-        if id.index == 0 && digest.0[0].is_multiple_of(RELEASE_BATCH_COUNT) {
-            penalties.authors.remove_oldest();
-            penalties.combiners.remove_oldest();
-            penalties.responders.remove_oldest();
+        if id.index == 0 {
+            let RolePenalties { authors, combiners, responders, .. } = &mut *penalties;
+            for list in [authors, combiners, responders] {
+                list.release_oldest(digest.0[0], has_backlog, server_count);
+            }
         }
     }
 
     fn start_steps(&mut self, tip: &Tip, mixing: &MixingState, due_hops: &[HopId]) {
+        let count_rows = |hop: &HopId| mixing.batches[&hop.batch].count_rows();
+        let total_count: usize = due_hops.iter().map(count_rows).sum();
         for hop in due_hops {
+            let row_count = count_rows(hop);
+            let load = StepLoad { row_count, other_row_count: total_count - row_count };
             if let Entry::Vacant(entry) = self.steps.entry(*hop)
-                && let Some(step) = Step::new(self.environment.clone(), tip, hop.batch)
+                && let Some(step) = Step::new(self.environment.clone(), tip, hop.batch, load)
             {
                 let (queries, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
                 let (task, handle) = create_abortable(step.run(receiver));
                 self.tasks.push(task.map(|result| result.unwrap_or(Ok(()))).boxed());
-                let (start_ms, row_count) =
-                    (self.environment.get_now_ms(), mixing.batches[&hop.batch].count_rows());
+                let start_ms = self.environment.get_now_ms();
                 let share_number = find_share_number(tip, mixing, hop.batch);
-                entry.insert(RunningStep {
-                    queries,
-                    start_ms,
-                    row_count,
-                    share_number,
-                    _task: handle,
-                });
+                entry.insert(RunningStep { queries, start_ms, load, share_number, _task: handle });
             }
         }
     }
@@ -293,8 +300,6 @@ impl<E: Runtime> Mixer<E> {
 
 /// Returns the steps that are to run: the next hop of the oldest closed batches, and the oldest decryptions.
 fn list_due_hops(tip: &Tip, mixing: &MixingState) -> Vec<HopId> {
-    let unshuffled = (mixing.batches.iter())
-        .filter(|(_, batch)| batch.closing_ms.is_some() && !batch.is_shuffled(&tip.network));
     let decryptable = mixing.find_decryptable_batch(&tip.network, tip.ledger.time_ms);
     let is_ready = |(id, batch): &(&BatchId, &Batch)| {
         let has_begun =
@@ -302,11 +307,21 @@ fn list_due_hops(tip: &Tip, mixing: &MixingState) -> Vec<HopId> {
         decryptable.is_some_and(has_begun) && batch.is_shuffled(&tip.network)
     };
     let later = mixing.batches.iter().skip(1).take(DECRYPTED_AHEAD_COUNT).filter(is_ready);
-    select_oldest(unshuffled.map(|(id, batch)| (*id, batch.count_rows())))
+    select_oldest(list_unshuffled_batches(tip, mixing))
         .chain(decryptable)
         .chain(later.map(|(id, _)| *id))
         .map(|id| mixing.batches[&id].get_next_hop(id))
         .collect()
+}
+
+/// Returns the closed batches that lack a hop, oldest first, each with its row count.
+fn list_unshuffled_batches(
+    tip: &Tip,
+    mixing: &MixingState,
+) -> impl Iterator<Item = (BatchId, usize)> {
+    (mixing.batches.iter())
+        .filter(|(_, batch)| batch.closing_ms.is_some() && !batch.is_shuffled(&tip.network))
+        .map(|(id, batch)| (*id, batch.count_rows()))
 }
 
 /// Returns the number of the shares that decrypt the batch `id`, once it is shuffled.

@@ -20,7 +20,7 @@ use super::{
     download::RowDownload,
     hop::OwnHop,
     jobs::{JobKey, JobOutput, JobTable},
-    turns::{Turns, list_hop_order, list_slice_order},
+    turns::{StepLoad, Turns, list_hop_order, list_slice_order},
 };
 use crate::{
     ledger::mixing::{Batch, Hashed, HopOutput},
@@ -57,6 +57,7 @@ pub struct Step<E: Runtime> {
     pub threshold: usize,
     /// That of the first turns.
     pub timeout_ms: u64,
+    pub load: StepLoad,
     /// The order of turns for the hop, or for each slice.
     orders: Vec<Vec<ServerIndex>>,
     previous_output: OnceCell<(RowList, OfferedBlob)>,
@@ -83,7 +84,12 @@ struct Contest {
 
 impl<E: Runtime> Step<E> {
     /// Returns `None` if this server has no keys in the roster.
-    pub fn new(environment: Arc<Environment<E>>, tip: &Tip, id: BatchId) -> Option<Self> {
+    pub fn new(
+        environment: Arc<Environment<E>>,
+        tip: &Tip,
+        id: BatchId,
+        load: StepLoad,
+    ) -> Option<Self> {
         let ((own_index, roster_keys), mixing) =
             (tip.membership.clone()?, tip.ledger.get_mixing()?);
         let batch = mixing.batches.get(&id)?.clone();
@@ -97,7 +103,7 @@ impl<E: Runtime> Step<E> {
             false => vec![list_hop_order(&hop, &batch.authors, server_count)],
         };
         environment.get_audit_cache().set_key_set(id, &key.public);
-        let timeout_ms = environment.timeouts.lock().get_timeout_ms(batch.count_rows());
+        let timeout_ms = environment.timeouts.lock().get_timeout_ms(load);
         Some(Self {
             network: tip.network.clone(),
             own_index,
@@ -113,6 +119,7 @@ impl<E: Runtime> Step<E> {
                 false => get_threshold(server_count),
             },
             timeout_ms,
+            load,
             slices: orders.iter().map(|_| OnceCell::new()).collect(),
             orders,
             previous_output: OnceCell::new(),

@@ -18,6 +18,9 @@ const MEDIAN_FACTOR: f64 = 3.0;
 const HOP_ROUND_TRIP_COUNT: f64 = 10.0;
 /// Shuffling, sending and verifying one row, on two cores and without preparation.
 const ROW_MS: f64 = 0.35;
+/// One in this many rows of the other batches counts as a step's own, since its operations queue behind them.
+/// A server works on a third of those batches, and their queue takes over half of [`ROW_MS`] for a hop.
+const QUEUED_ROW_DIVISOR: usize = 5;
 /// The limits of the timeout, as multiples of the duration that follows from those two. Liars that are
 /// slow on purpose raise it to the upper one at most.
 const MIN_FACTOR: f64 = 1.5;
@@ -30,6 +33,8 @@ const LATE_ROUND_TRIP_COUNT: u64 = 50;
 const MAX_ACTIVE_COUNT: usize = 3;
 /// The timeout doubles whenever that many turns have timed out, this often at most.
 const MAX_DOUBLING_COUNT: usize = 3;
+/// One batch in this many ends the oldest penalty of each role.
+const RELEASE_BATCH_COUNT: u8 = 16;
 /// The batches of this many consecutive slots have rotations of one order of authors.
 const ORDER_SLOT_COUNT: u64 = 64;
 
@@ -38,6 +43,14 @@ pub struct TimeoutEstimator {
     round_trip_ms: u64,
     /// Each hop's duration divided by its expected one, oldest first.
     samples: VecDeque<f64>,
+}
+
+/// The rows from which the duration of a step is expected.
+#[derive(Clone, Copy)]
+pub struct StepLoad {
+    pub row_count: usize,
+    /// In the other batches that are being shuffled or decrypted.
+    pub other_row_count: usize,
 }
 
 /// The turns for one hop or one slice. They go round `order`, so every server gets one again and again.
@@ -53,27 +66,34 @@ pub struct Turns {
 #[derive(Default)]
 pub struct Penalties(VecDeque<ServerIndex>);
 
+impl StepLoad {
+    /// Returns how long the step's operations are expected to wait for those of other batches.
+    pub fn get_queue_ms(self) -> u64 {
+        (ROW_MS * (self.other_row_count / QUEUED_ROW_DIVISOR) as f64) as u64
+    }
+}
+
 impl TimeoutEstimator {
     pub fn new(round_trip_ms: u64) -> Self {
         Self { round_trip_ms, samples: VecDeque::new() }
     }
 
-    pub fn record_hop(&mut self, row_count: usize, duration_ms: u64) {
+    pub fn record_hop(&mut self, load: StepLoad, duration_ms: u64) {
         if self.samples.len() == SAMPLE_COUNT {
             self.samples.pop_front();
         }
-        self.samples.push_back(duration_ms as f64 / self.get_expected_ms(row_count));
+        self.samples.push_back(duration_ms as f64 / self.get_expected_ms(load));
     }
 
-    pub fn get_timeout_ms(&self, row_count: usize) -> u64 {
+    pub fn get_timeout_ms(&self, load: StepLoad) -> u64 {
         let factor = self.find_median().map_or(INITIAL_FACTOR, |median| MEDIAN_FACTOR * median);
-        (factor.clamp(MIN_FACTOR, MAX_FACTOR) * self.get_expected_ms(row_count)).ceil() as u64
+        (factor.clamp(MIN_FACTOR, MAX_FACTOR) * self.get_expected_ms(load)).ceil() as u64
     }
 
     /// An author that finishes just before each timeout would otherwise keep its turns.
-    pub fn is_late(&self, row_count: usize, duration_ms: u64) -> bool {
+    pub fn is_late(&self, load: StepLoad, duration_ms: u64) -> bool {
         let excess_ms = duration_ms.saturating_sub(LATE_ROUND_TRIP_COUNT * self.round_trip_ms);
-        let limit_ms = LATE_FRACTION * self.get_timeout_ms(row_count) as f64;
+        let limit_ms = LATE_FRACTION * self.get_timeout_ms(load) as f64;
         !self.samples.is_empty() && excess_ms as f64 > limit_ms
     }
 
@@ -83,8 +103,10 @@ impl TimeoutEstimator {
         samples.get(samples.len() / 2).copied()
     }
 
-    fn get_expected_ms(&self, row_count: usize) -> f64 {
-        HOP_ROUND_TRIP_COUNT * self.round_trip_ms as f64 + ROW_MS * row_count as f64
+    fn get_expected_ms(&self, load: StepLoad) -> f64 {
+        HOP_ROUND_TRIP_COUNT * self.round_trip_ms as f64
+            + ROW_MS * load.row_count as f64
+            + load.get_queue_ms() as f64
     }
 }
 
@@ -137,26 +159,36 @@ impl Turns {
 }
 
 impl Penalties {
-    /// It holds f servers and half as many more. With f, one honest server's penalty would release a
-    /// faulty one, whose next penalty would release another, and so on through all of them.
     pub fn add_server(&mut self, server: ServerIndex, server_count: usize) {
-        let fault_count = get_threshold(server_count) - 1;
         self.remove_server(server);
         self.0.push_back(server);
-        self.0.drain(..self.0.len().saturating_sub(fault_count + fault_count.div_ceil(2)));
+        self.0.drain(..self.0.len().saturating_sub(get_penalty_capacity(server_count)));
     }
 
     pub fn remove_server(&mut self, server: ServerIndex) {
         self.0.retain(|penalized| *penalized != server);
     }
 
-    pub fn remove_oldest(&mut self) {
-        self.0.pop_front();
+    /// Ends the oldest penalty for one in [`RELEASE_BATCH_COUNT`] values of `draw`. With a backlog, a full list
+    /// does so for every value and a shorter one in proportion, since the servers in it are unused capacity.
+    pub fn release_oldest(&mut self, draw: u8, has_backlog: bool, server_count: usize) {
+        let is_needed =
+            usize::from(draw) * get_penalty_capacity(server_count) < self.0.len() << u8::BITS;
+        if draw.is_multiple_of(RELEASE_BATCH_COUNT) || (has_backlog && is_needed) {
+            self.0.pop_front();
+        }
     }
 
     pub fn list_servers(&self) -> Signers {
         self.0.iter().copied().collect()
     }
+}
+
+/// It is f and half as many more. With f, one honest server's penalty would release a faulty one, whose next
+/// penalty would release another, and so on through all of them.
+fn get_penalty_capacity(server_count: usize) -> usize {
+    let fault_count = get_threshold(server_count) - 1;
+    fault_count + fault_count.div_ceil(2)
 }
 
 /// Returns all servers in the order of the batch, from the one after the last of `authors`. So a silent
@@ -198,17 +230,48 @@ mod tests {
 
     use super::*;
 
+    fn create_load(row_count: usize) -> StepLoad {
+        StepLoad { row_count, other_row_count: 0 }
+    }
+
+    /// A hop of 82,000 rows takes 12 s alone, and 33 s beside 11 other batches.
+    #[test]
+    fn a_hop_that_queues_behind_other_batches_is_not_late() {
+        let (mut estimator, alone) = (TimeoutEstimator::new(100), create_load(82_000));
+        let queued = StepLoad { other_row_count: 11 * 82_000, ..alone };
+        (0..SAMPLE_COUNT).for_each(|_| estimator.record_hop(alone, 12_000));
+        assert_eq!([alone, queued].map(|it| estimator.is_late(it, 60_000)), [true, false]);
+        // The queue does not raise the timeout of a later batch that is alone.
+        let timeout_ms = estimator.get_timeout_ms(alone);
+        (0..SAMPLE_COUNT).for_each(|_| estimator.record_hop(queued, 33_000));
+        assert_eq!(estimator.get_timeout_ms(alone), timeout_ms);
+    }
+
+    #[test]
+    fn a_backlog_ends_penalties_in_proportion_to_their_number() {
+        let count_releases = |penalty_count, has_backlog| {
+            let is_released = |draw: &u8| {
+                let mut penalties = Penalties((0..penalty_count).collect());
+                penalties.release_oldest(*draw, has_backlog, 40);
+                !penalties.list_servers().contains(0)
+            };
+            (0..=u8::MAX).filter(is_released).count()
+        };
+        assert_eq!([1, 10, 20].map(|it| count_releases(it, false)), [16; 3]);
+        assert_eq!([1, 10, 20].map(|it| count_releases(it, true)), [28, 136, 256]);
+    }
+
     #[test]
     fn the_timeout_follows_the_median_hop_within_its_limits() {
         let mut estimator = TimeoutEstimator::new(100);
-        assert_eq!(estimator.get_timeout_ms(20_000), 24_000);
+        assert_eq!(estimator.get_timeout_ms(create_load(20_000)), 24_000);
         [4500, 4500, 900_000]
             .into_iter()
-            .for_each(|duration_ms| estimator.record_hop(10_000, duration_ms));
-        assert_eq!(estimator.get_timeout_ms(40_000), 45_000);
+            .for_each(|duration_ms| estimator.record_hop(create_load(10_000), duration_ms));
+        assert_eq!(estimator.get_timeout_ms(create_load(40_000)), 45_000);
         for (duration_ms, expected_ms) in [(u64::MAX, 96_000), (0, 12_000)] {
-            (0..SAMPLE_COUNT).for_each(|_| estimator.record_hop(1000, duration_ms));
-            assert_eq!(estimator.get_timeout_ms(20_000), expected_ms);
+            (0..SAMPLE_COUNT).for_each(|_| estimator.record_hop(create_load(1000), duration_ms));
+            assert_eq!(estimator.get_timeout_ms(create_load(20_000)), expected_ms);
         }
     }
 
@@ -217,10 +280,13 @@ mod tests {
         for (median_ms, timeout_ms, limit_ms) in [(29_000, 87_000, 48_500), (7000, 43_500, 26_750)]
         {
             let mut estimator = TimeoutEstimator::new(100);
-            assert!(!estimator.is_late(80_000, u64::MAX));
-            estimator.record_hop(80_000, median_ms);
-            assert_eq!(estimator.get_timeout_ms(80_000), timeout_ms);
-            assert_eq!([0, 1].map(|it| estimator.is_late(80_000, limit_ms + it)), [false, true]);
+            assert!(!estimator.is_late(create_load(80_000), u64::MAX));
+            estimator.record_hop(create_load(80_000), median_ms);
+            assert_eq!(estimator.get_timeout_ms(create_load(80_000)), timeout_ms);
+            assert_eq!(
+                [0, 1].map(|it| estimator.is_late(create_load(80_000), limit_ms + it)),
+                [false, true]
+            );
         }
     }
 
@@ -285,7 +351,7 @@ mod tests {
     fn penalties_leave_more_than_f_servers_and_release_the_oldest() {
         let mut penalties = Penalties::default();
         (0..40).chain([20]).for_each(|server| penalties.add_server(server, 40));
-        penalties.remove_oldest();
+        penalties.release_oldest(0, false, 40);
         assert_eq!(penalties.list_servers(), Signers::from_iter((22..40).chain([20])));
     }
 }
