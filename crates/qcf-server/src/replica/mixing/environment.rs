@@ -20,6 +20,7 @@ use super::{
     audit_cache::AuditCache,
     claims::SignedClaim,
     download::WINDOW_PART_COUNT,
+    lag::LagReports,
     preparation::PreparedHop,
     turns::{Penalties, TimeoutEstimator},
     workers::{Priority, WorkerQueue},
@@ -45,6 +46,7 @@ pub struct Environment<E: Runtime> {
     pub(super) connected_peers: watch::Receiver<Vec<PeerKey>>,
     pub(super) timeouts: Mutex<TimeoutEstimator>,
     pub(super) penalties: Mutex<RolePenalties>,
+    pub(super) lag_reports: Mutex<LagReports>,
     /// The latest plaintexts that each combiner has claimed for a slice that is not yet committed.
     pub(super) combinations: Mutex<BTreeMap<(BatchId, u32, ServerIndex), SignedClaim>>,
     /// The output that this server has last made or verified for each batch, which the next hop is likely
@@ -97,6 +99,7 @@ impl<E: Runtime> Environment<E> {
             hooks,
             audit_cache: OnceLock::new(),
             penalties: Mutex::default(),
+            lag_reports: Mutex::default(),
             combinations: Mutex::default(),
             decoded_outputs: Mutex::default(),
             prepared_hops: Mutex::default(),

@@ -51,6 +51,10 @@ pub enum JobRequest {
         slice_index: u32,
         plaintexts: BlobReference,
     },
+    /// The average lag of the sender's event loop. It starts no job, and gets no response.
+    RecordLag {
+        lag_us: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -108,10 +112,11 @@ enum JobState {
 }
 
 impl JobRequest {
-    pub fn get_hop(&self) -> HopId {
+    pub fn find_hop(&self) -> Option<HopId> {
         match self {
-            Self::AttestHop(signed) => signed.statement.hop,
-            Self::CreateShares { hop, .. } | Self::AttestSlice { hop, .. } => *hop,
+            Self::AttestHop(signed) => Some(signed.statement.hop),
+            Self::CreateShares { hop, .. } | Self::AttestSlice { hop, .. } => Some(*hop),
+            Self::RecordLag { .. } => None,
         }
     }
 
@@ -122,6 +127,7 @@ impl JobRequest {
             Self::AttestSlice { slice_index, .. } => {
                 JobKey::Slice { slice_index, combiner: sender }
             }
+            Self::RecordLag { .. } => unreachable!("no step gets a request without a hop"),
         }
     }
 }

@@ -13,6 +13,7 @@ mod environment;
 mod export;
 mod hop;
 mod jobs;
+mod lag;
 mod preparation;
 mod schedule;
 mod share_files;
@@ -38,7 +39,10 @@ use futures::{
 };
 use qcf_consensus::Runtime;
 use qcf_mixnet::KeySet;
-use qcf_protocol::mixing::{BatchId, HopId, ProofKind, Transaction};
+use qcf_protocol::{
+    Signers,
+    mixing::{BatchId, HopId, ProofKind, Transaction},
+};
 use tokio::sync::mpsc;
 
 use self::{audit_cache::AuditCache, environment::RolePenalties, step::Step, turns::StepLoad};
@@ -87,6 +91,8 @@ struct RunningStep {
     queries: mpsc::Sender<JobQuery>,
     start_ms: u64,
     load: StepLoad,
+    /// As the step began. A later report saves no author that stalls from its penalty.
+    exempt_servers: Signers,
     /// That of the shares with which a decryption works. A hop needs no share.
     share_number: Option<u64>,
     _task: AbortOnDrop,
@@ -116,6 +122,7 @@ pub async fn run_mixer<E: Runtime>(
         .context("cannot open the hops' outputs")?;
     environment.audit_cache.get_or_init(|| Arc::new(audit_cache));
     tasks.push(export::serve_exports(environment.clone()).boxed());
+    tasks.push(lag::report_lag(environment.clone()).boxed());
     tasks.push(dkg::run_dkgs(environment.clone()).boxed());
     let (part_queries, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
     tasks.push(upload::serve_parts(environment.clone(), receiver).boxed());
@@ -205,7 +212,7 @@ impl<E: Runtime> Mixer<E> {
             .into_iter()
             .take_while(|server| *server != later_authors[0])
             .filter(|&it| connected.contains(it) && !penalized.contains(it))
-            .filter(|server| !earlier_authors.contains(server))
+            .filter(|it| !earlier_authors.contains(it) && !step.exempt_servers.contains(*it))
             .collect::<Vec<_>>();
         let duration_ms = environment.get_now_ms().saturating_sub(step.start_ms);
         // The first author cannot prepare its hop, and so takes twice as long as the others. With a backlog,
@@ -235,11 +242,19 @@ impl<E: Runtime> Mixer<E> {
                 && let Some(step) = Step::new(self.environment.clone(), tip, hop.batch, load)
             {
                 let (queries, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
+                let exempt_servers = step.list_exempt_servers();
                 let (task, handle) = create_abortable(step.run(receiver));
                 self.tasks.push(task.map(|result| result.unwrap_or(Ok(()))).boxed());
                 let start_ms = self.environment.get_now_ms();
                 let share_number = find_share_number(tip, mixing, hop.batch);
-                entry.insert(RunningStep { queries, start_ms, load, share_number, _task: handle });
+                entry.insert(RunningStep {
+                    queries,
+                    start_ms,
+                    load,
+                    exempt_servers,
+                    share_number,
+                    _task: handle,
+                });
             }
         }
     }
@@ -247,7 +262,10 @@ impl<E: Runtime> Mixer<E> {
     fn route_input(&self, input: MixerInput) {
         let (peer, id, is_queued) = match input {
             MixerInput::Job(query) => {
-                let step = self.steps.get(&query.request.get_hop());
+                if let JobRequest::RecordLag { lag_us } = *query.request {
+                    return self.environment.record_lag(query.peer, lag_us);
+                }
+                let step = query.request.find_hop().and_then(|hop| self.steps.get(&hop));
                 (
                     query.peer,
                     query.id,

@@ -167,9 +167,9 @@ impl<E: Runtime> Step<E> {
                     };
                     jobs.remove_slices(&batch.appended_slices);
                     contests.retain(|index, _| !batch.appended_slices.contains(index));
-                    let connected = self.list_connected_servers();
+                    let (connected, exempt) = (self.list_connected_servers(), self.list_exempt_servers());
                     for (&index, Contest { turns, own_attempt }) in &mut contests {
-                        self.advance_turns(turns, elapsed_ms, connected);
+                        self.advance_turns(turns, elapsed_ms, connected, exempt);
                         if !turns.is_active(self.own_index) {
                             *own_attempt = None;
                         } else if own_attempt.is_none() {
@@ -223,6 +223,7 @@ impl<E: Runtime> Step<E> {
         let own_position = order.iter().position(|server| *server == self.own_index);
         order.rotate_left(own_position.expect("an order has every server"));
         let next_author = self.find_next_author(Some(self.own_index));
+        let exempt = self.list_exempt_servers();
         let (connected, penalties) =
             (self.list_connected_servers(), self.environment.penalties.lock());
         let [responders, authors, combiners] =
@@ -236,7 +237,7 @@ impl<E: Runtime> Step<E> {
         order[1..].sort_by_key(|&it| {
             let is_penalized = authors.contains(it) || combiners.contains(it);
             let preference = (Some(it) != next_author, !is_preferred(it), is_penalized);
-            (!connected.contains(it), responders.contains(it), preference)
+            (!connected.contains(it), responders.contains(it), exempt.contains(it), preference)
         });
         order
     }
@@ -276,7 +277,7 @@ impl<E: Runtime> Step<E> {
 
     /// Returns the server whose turn comes first in this hop, or in the next one if `author` takes this one.
     fn find_next_author(&self, author: Option<ServerIndex>) -> Option<ServerIndex> {
-        let connected = self.list_connected_servers();
+        let (connected, exempt) = (self.list_connected_servers(), self.list_exempt_servers());
         let penalized = self.environment.penalties.lock().authors.list_servers();
         let authors = Vec::from_iter(self.batch.authors.iter().copied().chain(author));
         let server_count = self.network.get_config().roster.members.len();
@@ -284,11 +285,16 @@ impl<E: Runtime> Step<E> {
             .then(|| list_hop_order(&self.id, &authors, server_count))?;
         order
             .into_iter()
+            .filter(|&it| !exempt.contains(it))
             .find(|&it| connected.contains(it) && !penalized.contains(it) && !authors.contains(&it))
     }
 
     pub fn list_connected_servers(&self) -> Signers {
         self.environment.list_connected_servers(&self.network, self.own_index)
+    }
+
+    pub fn list_exempt_servers(&self) -> Signers {
+        self.environment.list_exempt_servers(&self.network, self.list_connected_servers())
     }
 
     fn create_contests(&self) -> BTreeMap<u32, Contest> {
@@ -301,9 +307,16 @@ impl<E: Runtime> Step<E> {
     }
 
     /// No block names a combiner, so each server penalizes those whose turn has timed out for it.
-    fn advance_turns(&self, turns: &mut Turns, elapsed_ms: u64, connected: Signers) {
+    fn advance_turns(
+        &self,
+        turns: &mut Turns,
+        elapsed_ms: u64,
+        connected: Signers,
+        exempt: Signers,
+    ) {
         let mut penalties = self.environment.penalties.lock();
         let mut penalized = penalties.authors.list_servers();
+        exempt.iter().for_each(|it| penalized.insert(it));
         if self.is_decryption() {
             penalties.combiners.list_servers().iter().for_each(|it| penalized.insert(it));
         }
@@ -353,6 +366,7 @@ impl<E: Runtime> Step<E> {
             JobRequest::AttestSlice { slice_index, plaintexts, .. } => {
                 self.attest_offered_slice(sender, slice_index, plaintexts, failure_count).await
             }
+            JobRequest::RecordLag { .. } => Ok(None),
         }
     }
 

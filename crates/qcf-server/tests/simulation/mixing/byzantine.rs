@@ -217,7 +217,7 @@ fn drop_honest_jobs(cluster: &Cluster, first_hop_index: u16) {
             && matches!(
                 decode_recovery_message(&message),
                 Some(RecoveryMessage::Query(_, Query::Mixing(request)))
-                    if request.get_hop().index >= first_hop_index
+                    if request.find_hop().is_some_and(|hop| hop.index >= first_hop_index)
             );
         (!is_dropped).then_some(message)
     }));

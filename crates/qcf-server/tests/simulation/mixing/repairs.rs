@@ -32,7 +32,7 @@ fn the_export_of_a_batch_has_the_sharing_that_decrypted_it_after_a_repair_betwee
             let is_second_hop = matches!(
                 decode_message(&message.bytes),
                 Some(RecoveryMessage::Query(_, Query::Mixing(job)))
-                    if matches!(*job, JobRequest::AttestHop(_)) && job.get_hop().index == 1
+                    if matches!(*job, JobRequest::AttestHop(hop) if hop.statement.hop.index == 1)
             );
             (!is_second_hop).then_some(message)
         }));

@@ -126,7 +126,8 @@ impl Attack for FaultyCombiner {
                 let Some(QueryResponse::Mixing(result)) = response else { return None };
                 self.granted_requests.borrow_mut().push(request);
                 if let JobResult::SliceAttested(signature, share, _) = *result {
-                    let claim = self.claim.as_mut().filter(|it| it.hop == request.get_hop())?;
+                    let claim =
+                        self.claim.as_mut().filter(|it| Some(it.hop) == request.find_hop())?;
                     claim.attestations.insert(share.server, (signature, share));
                 }
             }
