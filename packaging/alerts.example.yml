@@ -99,12 +99,17 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The last cover record was not saved. Check the relays with qcf status." }
 
-      # These four stay silent in a network whose servers do not mix.
+      # These five stay silent in a network whose servers do not mix.
       - alert: QcfBatchLate
         expr: qcf_mixing_oldest_batch_age_ms > 30 * 60 * 1000
         for: 5m
         labels: { severity: page }
         annotations: { summary: "A batch closed over 30 minutes ago and is not delivered. Run qcf status." }
+
+      - alert: QcfMixingBacklogFull
+        expr: max_over_time(qcf_mixing_is_backlog_full[5m]) == 1
+        labels: { severity: page }
+        annotations: { summary: "Sends arrive faster than the servers mix them, so some are refused." }
 
       - alert: QcfMixingKeyOld
         expr: qcf_mixing_key_age_ms > 3 * 3600 * 1000

@@ -205,6 +205,9 @@ pub fn describe_refusal(refusal: &Refusal) -> &'static str {
         Refusal::NoOffer(OfferError::TooSlow { .. }) => {
             "This device or its connection was too slow. Close other programs and try again."
         }
+        Refusal::NoOffer(OfferError::BacklogFull) => {
+            "The network is overloaded: it has more notes than it can deliver. Try again in a few minutes."
+        }
         Refusal::NoOffer(_) => "The network takes no notes at the moment. Try again later.",
         Refusal::Expired(_) => "The note has expired on its way.",
         _ => "The send ended before the note left this device.",

@@ -9,8 +9,12 @@ use tokio::time::{Instant, advance, sleep, timeout};
 use super::{
     fetch::{create_simulation, fetch_records},
     simulation::{Behavior, COMMIT_TIME, ROUND_TRIP, Simulation},
+    user::{User, create_draft},
 };
-use crate::{Freshness, Timing, core::Refusal};
+use crate::{
+    Freshness, Outcome, Timing,
+    core::{OfferError, Refusal},
+};
 
 #[tokio::test(start_paused = true)]
 async fn refused_operations_make_few_calls_and_end_in_time() {
@@ -55,6 +59,29 @@ async fn queueing_that_the_relay_reports_causes_no_hedging_after_the_first_answe
     simulation.take_calls();
     operation.submit(&submission).await;
     assert_eq!(simulation.take_calls().len(), Timing::default().hedge_width);
+}
+
+/// journal/bugs/fixed/mixing/backlog-1.md
+#[tokio::test(start_paused = true)]
+async fn full_backlog_refuses_a_send_before_its_upload_and_thirteen_liars_refuse_none() {
+    let simulation = Simulation::new(40);
+    let (source, draft) = (User::new(&simulation), create_draft("note"));
+    simulation.lock().mixing.first_full_slot = Some(0);
+    let start = Instant::now();
+    let outcome = source.send_draft(&draft).await.unwrap().outcome;
+    assert!(
+        matches!(outcome, Outcome::Refused(Refusal::NoOffer(OfferError::BacklogFull))),
+        "{outcome:?}"
+    );
+    assert!(start.elapsed() <= 10 * COMMIT_TIME, "{:?}", start.elapsed());
+    assert_eq!(source.get_profile().list_drafts().unwrap(), std::slice::from_ref(&draft));
+
+    simulation.lock().mixing.first_full_slot = None;
+    simulation.set_behavior(13, Behavior::FalseBacklog);
+    for index in 0..20 {
+        let outcome = source.send_draft(&create_draft(&index.to_string())).await.unwrap().outcome;
+        assert!(matches!(outcome, Outcome::Saved(_)), "{outcome:?}");
+    }
 }
 
 /// The third round starts after 1.4 s at the latest, and the fourth after 2.4 s at the earliest.

@@ -151,6 +151,7 @@ impl State {
                     offer: UploadOffer {
                         clock_ms: self.mixing.read_clock_ms(),
                         slots: 0..self.mixing.first_full_slot.unwrap_or(u64::MAX),
+                        is_backlog_full: self.mixing.first_full_slot == Some(0),
                     },
                 }))
             }

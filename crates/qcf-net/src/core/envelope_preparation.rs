@@ -1,8 +1,9 @@
 //! The work for a submission, and the choice of its slots. Nothing of a record leaves the device here.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::try_join_all;
 use qcf_crypto::work::Work;
 use qcf_protocol::{
     Digest, LogId, Record,
@@ -75,7 +76,8 @@ impl Operation {
     ) -> Result<SubmissionPlan, Refusal> {
         let mut lead = Duration::ZERO;
         for _ in 0..MAX_TERMS_COUNT {
-            let (terms, start) = (self.wait_for_keys().await?, Instant::now());
+            let terms = self.check_backlog(self.wait_for_keys().await?).await?;
+            let start = Instant::now();
             let Some(slot_keys) = terms.select_slots(self, start, shape.slot_count) else {
                 lead = terms.compute_lead(self, Duration::ZERO);
                 continue;
@@ -108,6 +110,26 @@ impl Operation {
         drop(self);
         pool.lock().await.fill(&terms, &slot_keys, record_count, drop).await;
         Ok(())
+    }
+
+    /// Refuses once more servers than can lie have reported a full backlog. An envelope that had left could
+    /// not be refused before its slot is finished. The calls double in each round, so liars cause few.
+    async fn check_backlog(&self, terms: FreshTerms) -> Result<FreshTerms, Refusal> {
+        if !terms.offer.is_backlog_full {
+            return Ok(terms);
+        }
+        let (stopwatch, mut witnesses) = (self.start_stopwatch(), BTreeSet::from([terms.server]));
+        while witnesses.len() <= self.get_fault_limit() {
+            let call_count = witnesses.len().min(self.get_fault_limit() + 1 - witnesses.len());
+            let answers = try_join_all((0..call_count).map(|_| self.wait_for_keys())).await?;
+            for terms in answers {
+                if !terms.offer.is_backlog_full || self.has_expired(stopwatch, self.get_timeout()) {
+                    return Ok(terms);
+                }
+                witnesses.insert(terms.server);
+            }
+        }
+        Err(Refusal::NoOffer(OfferError::BacklogFull))
     }
 
     /// Returns terms with a key. The first one of a network, or of a roster, takes a few seconds.

@@ -69,6 +69,8 @@ pub enum OfferError {
     NoMix,
     #[error("the servers have not finished generating their mixing key")]
     NoKey,
+    #[error("the network is overloaded: its backlog of envelopes to mix is full")]
+    BacklogFull,
     #[error(
         "the network offers no slot that leaves the {lead:.1?} which this link and device need"
     )]

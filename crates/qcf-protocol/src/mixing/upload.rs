@@ -19,6 +19,8 @@ pub struct UploadOffer {
     pub clock_ms: u64,
     /// The slots in which blocks take the largest submission.
     pub slots: Range<u64>,
+    /// Whether `slots` is empty because too many envelopes wait to be mixed.
+    pub is_backlog_full: bool,
 }
 
 /// Only `submission` depends on whether the sync has a note.

@@ -76,6 +76,13 @@ impl MixingState {
         }
     }
 
+    /// Returns whether the current slot lacks the capacity for the largest submission. Its backlog is part of
+    /// that of every later slot.
+    pub fn is_backlog_full(&self, network: &Network) -> bool {
+        let slot = self.current_slot;
+        self.check_backlog(network, slot, slot, MAX_SUBMISSION_ENVELOPE_COUNT).is_err()
+    }
+
     /// Adds an envelope at `position` of the log of `slot`. Returns its batch and the batch's key.
     pub(in crate::ledger) fn add_envelope(
         &mut self,

@@ -18,6 +18,9 @@ pub struct MixingStatus {
     pub decrypting_batches: usize,
     /// In all unfinished batches.
     pub envelopes: u64,
+    /// Whether blocks refuse envelopes until a batch is finished.
+    #[serde(default)]
+    pub is_backlog_full: bool,
     /// These two are 0 unless the next batch to be appended is closed.
     pub oldest_batch_hops: usize,
     pub oldest_batch_age_ms: u64,
@@ -118,6 +121,7 @@ impl Tip {
         let (mixing, time_ms) = (self.ledger.get_mixing()?, self.ledger.time_ms);
         let (oldest, key) = (mixing.batches.values().next(), mixing.keys.get_latest_key());
         let mut status = MixingStatus {
+            is_backlog_full: mixing.is_backlog_full(&self.network),
             oldest_batch_hops: oldest.map_or(0, |batch| batch.authors.len()),
             oldest_batch_age_ms: oldest
                 .and_then(|batch| batch.closing_ms)

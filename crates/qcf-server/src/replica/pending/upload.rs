@@ -74,7 +74,12 @@ impl ReplicaHandle {
         let end = slots.end;
         let start = slots.find(|&slot| tip.takes_largest_submission(slot)).unwrap_or(end);
         let end = slots.find(|&slot| !tip.takes_largest_submission(slot)).unwrap_or(end);
-        UploadOffer { clock_ms: to_ms(self.clock_origin.elapsed()), slots: start..end }
+        UploadOffer {
+            clock_ms: to_ms(self.clock_origin.elapsed()),
+            slots: start..end,
+            is_backlog_full: start == end
+                && tip.ledger.get_mixing().is_some_and(|it| it.is_backlog_full(&tip.network)),
+        }
     }
 
     fn find_release_time(&self, upload: &PaddedUpload) -> Option<Instant> {

@@ -30,11 +30,13 @@ fn a_full_later_slot_leaves_the_capacity_of_every_other_open_slot() {
             for slot in chain.network.get_open_slots(chain.ledger.time_ms) {
                 assert_eq!(chain.takes_envelope(slot), slot != full_slot, "slot {slot}");
             }
+            assert!(!chain.ledger.get_mixing().unwrap().is_backlog_full(&chain.network));
             chain.add_block(SLOT_MS, |_| {});
         }
         // Once it has begun, the servers must mix it first.
         let mut slots = chain.network.get_open_slots(chain.ledger.time_ms);
         assert!(slots.start == full_slot && !slots.any(|slot| chain.takes_envelope(slot)));
+        assert!(chain.ledger.get_mixing().unwrap().is_backlog_full(&chain.network));
     });
 }
 
