@@ -51,7 +51,7 @@ pub enum JobRequest {
         slice_index: u32,
         plaintexts: BlobReference,
     },
-    /// The average lag of the sender's event loop. It starts no job, and gets no response.
+    /// The sender's average lag. It starts no job, and gets no response.
     RecordLag {
         lag_us: u32,
     },

@@ -1,4 +1,4 @@
-//! Which servers are short of CPU time. Each reports the lag of its own event loop, and is asked to mix only
+//! Which servers are short of CPU time or have a slow disk. Each reports its own lag, and is asked to mix only
 //! if too few others can, since blocks may wait for its votes.
 //!
 //! A report exempts its sender alone, which a faulty server achieves by disconnecting too.
@@ -19,6 +19,9 @@ const REPORT_LIFETIME: RoundTrips = RoundTrips(70.0);
 /// mixing, so a quick decline would make it start again.
 const RISING_WEIGHT: f64 = 1.0 / 16.0;
 const FALLING_WEIGHT: f64 = 1.0 / 64.0;
+/// A sync counts as this much lag for each millisecond, and as 10 ms at most, since one can take seconds.
+const SYNC_LAG_US: u64 = 30;
+const MAX_SYNC_LAG_US: u64 = 10_000;
 /// A lower lag is not reported, and counts as this. A healthy server has about 500 µs, and one that loses
 /// half of its time to its host 3,000 µs.
 const MIN_LAG_US: u32 = 900;
@@ -41,7 +44,9 @@ pub async fn report_lag<E: Runtime>(environment: Arc<Environment<E>>) -> anyhow:
     loop {
         for _ in 0..REPORT_SAMPLE_COUNT {
             environment.sleep(SAMPLE_INTERVAL).await;
-            let sample_us = 1000.0 * environment.replica.get_status().loop_lag_ms;
+            let status = environment.replica.get_status();
+            let sync_lag_us = MAX_SYNC_LAG_US.min(SYNC_LAG_US * status.storage.block_sync_ms);
+            let sample_us = f64::max(1000.0 * status.loop_lag_ms, sync_lag_us as f64);
             let weight = if sample_us > average_us { RISING_WEIGHT } else { FALLING_WEIGHT };
             average_us += weight * (sample_us - average_us);
         }

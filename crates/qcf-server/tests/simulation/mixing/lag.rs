@@ -1,6 +1,6 @@
-//! A server that is short of CPU time mixes only if too few others can.
+//! A server that is short of CPU time or has a slow disk mixes only if too few others can.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_server::replica::messages::{Query, QueryResponse, RecoveryMessage};
@@ -14,13 +14,12 @@ use qcf_testing::{
 
 use super::evidence::start_batches;
 
-/// Pauses these honest servers for half of the time, as a busy host does.
-struct BusyHost([usize; 2]);
+/// Pauses this honest server for half of the time, as a busy host does.
+struct BusyHost(usize);
 
 impl Attack for BusyHost {
     fn run_step(&mut self, cluster: &mut Cluster, _server: usize) {
-        let is_paused = cluster.get_time_ms() % 46 < 23;
-        self.0.iter().for_each(|&server| cluster.set_paused(server, is_paused));
+        cluster.set_paused(self.0, cluster.get_time_ms() % 46 < 23);
     }
 }
 
@@ -29,7 +28,11 @@ impl Attack for BusyHost {
 fn lagging_servers_mix_nothing_until_too_few_others_remain() {
     Setup::for_mixing(7).run(async |cluster| {
         cluster.get_send_terms().await;
-        cluster.attacks.push((0, Box::new(BusyHost([3, 4]))));
+        cluster.attacks.push((0, Box::new(BusyHost(3))));
+        cluster.crash_server(4).await;
+        cluster.servers[4].disk_latency.sync = Duration::from_millis(100);
+        cluster.start_server(4).await;
+        cluster.run_for(5000).await;
         for server in 5..7 {
             cluster.crash_server(server).await;
         }

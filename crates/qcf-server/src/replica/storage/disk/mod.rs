@@ -64,6 +64,9 @@ pub struct StorageStatus {
     pub scrub_passes_total: u64,
     /// The free space of the file system. Absent until it is first read.
     pub available_bytes: Option<u64>,
+    /// How long the latest vote waited for the sync of its block.
+    #[serde(default)]
+    pub block_sync_ms: u64,
 }
 
 /// What a server knew when it stopped.
