@@ -86,7 +86,9 @@ def main() -> None:
     )
     parser.add_argument("--rate", type=int, default=50, help="sends a second")
     parser.add_argument("--duration-s", type=int, default=2, help="of the sends")
-    parser.add_argument("--slot-s", type=int, help="by default one slot holds all sends")
+    parser.add_argument(
+        "--slot-s", type=int, help="by default one slot holds all sends"
+    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         trace, report_file = Path(name, "trace.jsonl"), Path(name, "report.json")

@@ -37,6 +37,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [server-mixing](decisions/server-mixing.md) | Mixing in the servers: where its state lives | Current |
 | [mixing-proofs](decisions/mixing-proofs.md) | The cryptography of mixing | Current, but its shuffle is superseded by [mixing-speed](decisions/mixing-speed.md) |
 | [mixing-speed](decisions/mixing-speed.md) | The speed of mixing | Current |
+| [mixing-throughput](decisions/mixing-throughput.md) | The rate that concurrent batches sustain, and servers that lag | Current |
 | [mixing-beside-stalling-servers](decisions/mixing-beside-stalling-servers.md) | Mixing beside servers that stall | Current |
 | [mixing-evidence](decisions/mixing-evidence.md) | Who sent an invalid proof, and auditing a live batch | Current |
 | [mixing-handover](decisions/mixing-handover.md) | Mixing keys across a change of the roster | Current |
