@@ -6,6 +6,9 @@ Blocks stopped for up to 29 s at a time, and 26,241 operations or checks failed.
 **Cause.** Before the kill, the others simply went on without that server, whose syncs took 0.1 to 1.6 s. Afterwards every block needed its vote. Its status became `recovering` for 14 s, which means a disk that has not
 responded for 5 s. That began as the first slot's batches were written, so a vote's sync probably waited behind their blobs. No trace of the disk's queue confirms that. The cap also applied to the lab's own files.
 
+**Partial fix.** A server whose syncs take over 60 ms is now [exempt from mixing](../../../decisions/mixing-throughput.md#servers-that-lag), so it writes no blob. That was not run on a capped disk.
+A disk that is fast until its first blob is exempt only some seconds later.
+
 **Options, not built.** Blobs could be written at a paced rate, or synced in small parts so that a vote's sync never waits for more than one. A key directory on another disk would keep the vote journal apart, but not the block log.
 
-**Test.** None. The simulation delays each sync by a fixed time and has no queue, and a needed server with syncs of 200 ms passes there.
+**Test.** `lagging_servers_mix_nothing_until_too_few_others_remain` shows the exemption, and none shows the stall. The simulation delays each sync by a fixed time and has no queue, and a needed server with syncs of 200 ms passes there.
