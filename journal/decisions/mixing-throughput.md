@@ -24,10 +24,10 @@ Each row has three seeds. No change gains much alone, because any one cause fill
 | Each batch starts 14 servers after the last | 1,390 to 1,530 | 40 to 43 | 1,890 to 1,940 |
 | Operations run in the order of arrival | 1,480 to 1,590 | 40 to 42 | 1,860 to 2,110 |
 | Timeouts and hedging count a fifth of the other batches' rows | 1,310 to 1,390 | 37 to 38 | 1,830 to 1,890 |
-| A backlog suspends penalties for lateness, and ends others sooner | 1,800 to 1,890 | 38 to 39 | 2,380 to 2,430, but see below |
+| A backlog suspends penalties for lateness, and ends others sooner | 1,800 to 1,890 | 38 to 39 | 2,380 to 2,520, but see below |
 | **All four** | **2,460 to 2,520** | **33** | |
 
-The last change matters once the servers are slower than the timeouts assume, or the list is already long. With 1.2 cores the rate was 700 to 740 before, 530 to 700 without it, and 980 to 1,040 with it.
+The last change matters once the servers are slower than the timeouts assume, or the list is already long. With 1.2 cores the rate was 700 to 740 before, 590 to 660 without it, and 980 to 1,040 with it.
 With 13 servers down it rose from 1,120 to 1,150 to about 1,600, of a limit of 1,990.
 
 | Not used | In the model |

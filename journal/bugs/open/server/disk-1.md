@@ -11,4 +11,4 @@ A disk that is fast until its first blob is exempt only some seconds later.
 
 **Options, not built.** Blobs could be written at a paced rate, or synced in small parts so that a vote's sync never waits for more than one. A key directory on another disk would keep the vote journal apart, but not the block log.
 
-**Test.** `lagging_servers_mix_nothing_until_too_few_others_remain` shows the exemption, and none shows the stall. The simulation delays each sync by a fixed time and has no queue, and a needed server with syncs of 200 ms passes there.
+**Test.** `lasting_slow_syncs_exempt_a_server_and_one_stalled_sync_does_not` covers only the rule, and none shows the stall. The simulation delays each sync by a fixed time and has no queue, and a needed server with syncs of 200 ms passes there.

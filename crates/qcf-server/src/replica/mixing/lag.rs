@@ -9,7 +9,7 @@ use qcf_consensus::{PeerKey, Runtime};
 use qcf_protocol::{Network, ServerIndex, Signers, mixing::get_threshold};
 
 use super::{Environment, JobRequest};
-use crate::replica::{peers::messages::Query, time::RoundTrips};
+use crate::replica::{Status, peers::messages::Query, time::RoundTrips};
 
 const SAMPLE_INTERVAL: RoundTrips = RoundTrips(5.0);
 const REPORT_SAMPLE_COUNT: usize = 4;
@@ -44,11 +44,7 @@ pub async fn report_lag<E: Runtime>(environment: Arc<Environment<E>>) -> anyhow:
     loop {
         for _ in 0..REPORT_SAMPLE_COUNT {
             environment.sleep(SAMPLE_INTERVAL).await;
-            let status = environment.replica.get_status();
-            let sync_lag_us = MAX_SYNC_LAG_US.min(SYNC_LAG_US * status.storage.block_sync_ms);
-            let sample_us = f64::max(1000.0 * status.loop_lag_ms, sync_lag_us as f64);
-            let weight = if sample_us > average_us { RISING_WEIGHT } else { FALLING_WEIGHT };
-            average_us += weight * (sample_us - average_us);
+            average_us = update_average_us(average_us, &environment.replica.get_status());
         }
         let lag_us = average_us as u32;
         if let Some(tip) = environment.replica.get_tip()
@@ -95,6 +91,13 @@ impl<E: Runtime> Environment<E> {
     }
 }
 
+fn update_average_us(average_us: f64, status: &Status) -> f64 {
+    let sync_lag_us = MAX_SYNC_LAG_US.min(SYNC_LAG_US * status.storage.block_sync_ms);
+    let sample_us = f64::max(1000.0 * status.loop_lag_ms, sync_lag_us as f64);
+    let weight = if sample_us > average_us { RISING_WEIGHT } else { FALLING_WEIGHT };
+    average_us + weight * (sample_us - average_us)
+}
+
 /// Leaves `threshold` of the `available` servers. Otherwise a hop would wait for penalized authors.
 fn select_exempt_servers(
     mut lags: Vec<(u32, ServerIndex)>,
@@ -125,6 +128,17 @@ mod tests {
         assert_eq!(select(&lags_us, 27), [0, 2, 3]);
         assert_eq!(select(&lags_us, 16), [2, 3]);
         assert_eq!(select(&lags_us, 14), []);
+    }
+
+    #[test]
+    fn lasting_slow_syncs_exempt_a_server_and_one_stalled_sync_does_not() {
+        let is_exempt = |block_sync_ms, sample_count| {
+            let mut status = Status::default();
+            status.storage.block_sync_ms = block_sync_ms;
+            let lag_us = (0..sample_count).fold(500.0, |it, _| update_average_us(it, &status));
+            select(&[lag_us as u32], 27) == [0]
+        };
+        assert!(is_exempt(100, 20) && !is_exempt(20, 1000) && !is_exempt(5000, 1));
     }
 
     #[test]

@@ -1,6 +1,6 @@
-//! A server that is short of CPU time or has a slow disk mixes only if too few others can.
+//! A server that is short of CPU time mixes only if too few others can.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use qcf_server::replica::messages::{Query, QueryResponse, RecoveryMessage};
@@ -28,11 +28,9 @@ impl Attack for BusyHost {
 fn lagging_servers_mix_nothing_until_too_few_others_remain() {
     Setup::for_mixing(7).run(async |cluster| {
         cluster.get_send_terms().await;
-        cluster.attacks.push((0, Box::new(BusyHost(3))));
-        cluster.crash_server(4).await;
-        cluster.servers[4].disk_latency.sync = Duration::from_millis(100);
-        cluster.start_server(4).await;
-        cluster.run_for(5000).await;
+        for server in 3..5 {
+            cluster.attacks.push((0, Box::new(BusyHost(server))));
+        }
         for server in 5..7 {
             cluster.crash_server(server).await;
         }

@@ -10,7 +10,7 @@ use qcf_consensus::Runtime;
 use qcf_protocol::Block;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Disk, LogEntry, STALL_TIMEOUT_MS, StorageStatus};
+use super::{Disk, LogEntry, STALL_TIMEOUT_MS};
 use crate::replica::time::{Time, to_unix_ms};
 
 /// One block arrives in each view, so this is about 5 s of them.
@@ -27,8 +27,6 @@ pub struct BlockWriter {
     jobs: mpsc::Sender<Job>,
     /// When the running write began.
     write_start_ms: Arc<Mutex<Option<u64>>>,
-    read_clock_ms: Arc<dyn Fn() -> u64 + Send + Sync>,
-    status: Arc<Mutex<StorageStatus>>,
 }
 
 impl BlockWriter {
@@ -39,13 +37,7 @@ impl BlockWriter {
     ) -> (Self, impl Future<Output = anyhow::Result<()>> + Send + use<E>) {
         let (jobs, mut receiver) = mpsc::channel::<Job>(QUEUE_CAPACITY);
         let write_start_ms = Arc::<Mutex<Option<u64>>>::default();
-        let clock = context.child("block_clock");
-        let writer = Self {
-            jobs,
-            write_start_ms: write_start_ms.clone(),
-            read_clock_ms: Arc::new(move || to_unix_ms(clock.current())),
-            status: disk.status.clone(),
-        };
+        let writer = Self { jobs, write_start_ms: write_start_ms.clone() };
         let task = context.child("block_log").dedicated().spawn(|context| async move {
             let (mut batch, mut next_log_ms) = (Vec::new(), 0);
             // With a sync for each, a slow disk would always be busy with the blocks of past views.
@@ -58,6 +50,7 @@ impl BlockWriter {
                 disk.block_log.sync()?;
                 *write_start_ms.lock() = None;
                 let duration_ms = to_unix_ms(context.current()).saturating_sub(start_ms);
+                disk.status.lock().block_sync_ms = duration_ms;
                 if duration_ms >= SLOW_WRITE_MS && start_ms >= next_log_ms {
                     next_log_ms = start_ms + SLOW_WRITE_LOG_INTERVAL_MS;
                     tracing::info!(duration_ms, "a sync of the block log was slow");
@@ -88,13 +81,7 @@ impl BlockWriter {
     ) -> impl Future<Output = Option<T>> + Send + use<T, F> {
         let (reply, receiver) = oneshot::channel();
         let _ = self.jobs.try_send((Some(block), Box::new(move || _ = reply.send(on_saved()))));
-        let (read_clock_ms, status) = (self.read_clock_ms.clone(), self.status.clone());
-        let start_ms = read_clock_ms();
-        async move {
-            let result = receiver.await.ok()?;
-            status.lock().block_sync_ms = read_clock_ms().saturating_sub(start_ms);
-            Some(result)
-        }
+        async { receiver.await.ok() }
     }
 }
 

@@ -38,7 +38,7 @@ pub struct Disk {
     pub unrestored_summary: Arc<Mutex<Option<Arc<Summary>>>>,
     pub index_log: Arc<IndexLog>,
     block_log: Arc<BlockLog>,
-    /// Holds the fields that the scrub's task sets.
+    /// Holds the fields that the scrub's task and the block writer set.
     status: Arc<Mutex<StorageStatus>>,
     pub quarantine: Arc<Quarantine>,
 }
@@ -64,7 +64,7 @@ pub struct StorageStatus {
     pub scrub_passes_total: u64,
     /// The free space of the file system. Absent until it is first read.
     pub available_bytes: Option<u64>,
-    /// How long the latest vote waited for the sync of its block.
+    /// How long the latest write and sync of the block log took.
     #[serde(default)]
     pub block_sync_ms: u64,
 }
