@@ -44,6 +44,17 @@ While a backlog lasts, a faulty author can take its whole timeout without a pena
 **What still limits small batches.** A combiner submits a slice only once its batch is the oldest, so the servers append about one batch a second at best. The lab's slots of 1 s have batches of 1,024 envelopes, which caps them near 1,000 sends a second.
 Their fixed CPU cost is no cause: 0.45 core at 500 sends a second is 36 ms a row.
 
+## Runs on real processes
+
+`benchmarks/mixing.py --servers 25 --threads 1 --mailbox-bits 10 --slot-s 3 --rate 10 --duration-s 48` ran twice for each build, alternately, on a 32-core EPYC. It has 17 batches of 4,100 rows. No run had a violation.
+
+| Build | Rows a second | Busy threads of 25 | Last delivery | ms a row |
+|---|---|---|---|---|
+| fab782f9 | 665; 737 | 19.6; 21.1 | 92; 87 s | 29.4; 28.6 |
+| All four changes | 741; 750 | 21.3; 22.1 | 83; 83 s | 28.7; 29.4 |
+
+The gain of 6% is within the old build's spread. Its threads were already 78 to 84% busy, and 17 batches are too few to fill the penalties or the window. **So these runs show no harm, and do not confirm the model's gain.**
+
 ## Servers that lag
 
 With 13 servers silent, the four weakest still gave mixing 0.27 to 0.51 core while every block waited for their votes. A slow disk had the same effect ([disk-1](../bugs/open/server/disk-1.md)).

@@ -17,6 +17,8 @@ The refusals are probably the relays': they shed sends once the mean age of wait
 **A guess that was not confirmed.** A bare quorum has a mean age above that target even when it keeps up, so the relays seemed to shed without need. With a target of 10 round trips, five times as many sends were refused.
 That run also had a server that lost 58% of its time to its host, against 30% before, so it does not decide the question. 6ddc0286 restored the target.
 
+**Since then** the mixer's [scheduling has changed](../../../decisions/mixing-throughput.md), and [a full backlog is reported](../../fixed/mixing/backlog-1.md). Neither has run at full size.
+
 **Options, not built.** Less work for each envelope on every server, of which Argon2 is the largest part. Fewer calls than the 9 of a send with 13 servers down. More cores, which was not measured.
 
 **Test.** None. It needs 40 machines.

@@ -127,7 +127,7 @@ mod tests {
         let lags_us = [2000, 1500, 9000, 3400];
         assert_eq!(select(&lags_us, 27), [0, 2, 3]);
         assert_eq!(select(&lags_us, 16), [2, 3]);
-        assert_eq!(select(&lags_us, 14), []);
+        assert!(select(&lags_us, 14).is_empty());
     }
 
     #[test]
@@ -143,7 +143,7 @@ mod tests {
 
     #[test]
     fn an_overload_of_all_servers_exempts_none() {
-        assert_eq!(select(&Vec::from_iter((0..40).map(|it| 4000 + 100 * it)), 40), []);
+        assert!(select(&Vec::from_iter((0..40).map(|it| 4000 + 100 * it)), 40).is_empty());
     }
 
     #[test]
