@@ -220,6 +220,9 @@ fn count_slice_copies(cluster: &Cluster, is_lost: fn(usize) -> bool) -> CopyCoun
 }
 
 async fn finish_batches_without_stall(cluster: &mut Cluster, timeout_ms: u64) {
+    // Only a server that has crashed since may have committed the envelope so far.
+    let has_batch = |it: &Cluster| !it.get_mixing_state().batches.is_empty();
+    cluster.wait_until("a running server has the batch", MAX_STALL_MS, has_batch).await;
     let (start_ms, mut commit_ms, mut height) = (cluster.get_time_ms(), cluster.get_time_ms(), 0);
     let mut max_gap_ms = 0;
     while !cluster.get_mixing_state().batches.is_empty() {
