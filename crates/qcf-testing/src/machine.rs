@@ -8,7 +8,7 @@ use std::{
 use commonware_runtime::{Clock, deterministic};
 use parking_lot::Mutex;
 use qcf_store::fault_injection::FaultyDisk;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::heap::HeapAccount;
 
@@ -38,7 +38,9 @@ pub struct Machine {
     clock: deterministic::Context,
     cores: Resource<CORE_COUNT>,
     disk_queue: Resource<DISK_QUEUE_DEPTH>,
-    is_running: watch::Sender<bool>,
+    is_running: Mutex<bool>,
+    /// A watch channel of tokio would wake the tasks in a random order.
+    resumption: Notify,
 }
 
 /// Totals over the server's tasks.
@@ -76,22 +78,24 @@ impl Machine {
             clock,
             cores: Resource::new(),
             disk_queue: Resource::new(),
-            is_running: watch::Sender::new(true),
+            is_running: Mutex::new(true),
+            resumption: Notify::new(),
         }
     }
 
     /// While it does not run, no task is polled and no connection is read, as after `SIGSTOP`.
     pub fn set_running(&self, is_running: bool) {
-        self.is_running.send_replace(is_running);
+        *self.is_running.lock() = is_running;
+        self.resumption.notify_waiters();
     }
 
     pub fn is_running(&self) -> bool {
-        *self.is_running.borrow()
+        *self.is_running.lock()
     }
 
     pub async fn wait_until_running(&self) {
-        if !self.is_running() {
-            let _ = self.is_running.subscribe().wait_for(|&is_running| is_running).await;
+        while !self.is_running() {
+            self.resumption.notified().await;
         }
     }
 

@@ -14,7 +14,7 @@ use qcf_protocol::{
 };
 use qcf_store::Store;
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, oneshot},
     time::Instant,
 };
 
@@ -28,6 +28,7 @@ use super::{
     pending::{mempool::OutcomeReply, nonces::NonceReply, upload::EnvelopeQueueState},
     status::StatusTimer,
     storage::disk::{omit_damaged, read_page},
+    watch,
 };
 use crate::ledger::{Ledger, StateProof, Summary};
 
@@ -283,6 +284,6 @@ impl ReplicaHandle {
     ) -> Result<Arc<Tip>, Rejection> {
         let mut receiver = self.tip.clone();
         let tip = receiver.wait_for(|tip| tip.as_deref().is_some_and(&is_ready)).await;
-        tip.ok().and_then(|tip| tip.clone()).ok_or(Rejection::Unavailable)
+        tip.ok().flatten().ok_or(Rejection::Unavailable)
     }
 }

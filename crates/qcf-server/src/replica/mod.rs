@@ -29,6 +29,7 @@ mod testing;
 #[cfg(test)]
 mod tests;
 mod time;
+mod watch;
 
 use std::{
     path::PathBuf,
@@ -51,7 +52,7 @@ use qcf_protocol::{Digest, Network};
 use qcf_store::ExtentId;
 pub use status::{State, Status};
 pub use storage::disk::{StorageStatus, check_period_files, find_network_id};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use self::{
     consensus::{

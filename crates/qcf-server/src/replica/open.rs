@@ -7,7 +7,7 @@ use futures::{FutureExt, stream::FuturesUnordered};
 use qcf_consensus::{PeerSender, Runtime};
 use qcf_protocol::Nonce;
 use rand::RngExt;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use super::{
     Completion, Replica, ReplicaConfig, ReplicaHandle, Status,
@@ -37,6 +37,7 @@ use super::{
         disk::{BlockWriter, Disk, LogEntry, Recovered},
         repair::{Repairer, run_scrub},
     },
+    watch,
 };
 use crate::{
     hooks::{Hooks, NoHooks},

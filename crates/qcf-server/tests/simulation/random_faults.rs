@@ -214,11 +214,29 @@ fn a_seed_replays_the_same_run() {
 }
 
 #[test]
-#[ignore = "a few runs differ for an unknown cause; see journal/bugs/open/testing/replay-1.md"]
 fn a_seed_replays_the_same_run_with_byzantine_servers() {
     run_listed_seeds(list_seeds(10..11), |seed| {
         assert!(run_byzantine_faults(seed) == run_byzantine_faults(seed));
     });
+}
+
+/// Many tasks of a server that mixes wait for its next tip, or for the end of its pause. See
+/// journal/bugs/fixed/testing/replay-1.md.
+#[test]
+fn a_seed_replays_the_same_run_with_mixing_and_pauses() {
+    let run = || {
+        Setup::for_mixing(4).run(async |cluster| {
+            cluster.start_sends(20).await;
+            for server in 0..4 {
+                cluster.set_paused(server, true);
+                cluster.run_for(300).await;
+                cluster.set_paused(server, false);
+            }
+            cluster.wait_for_deliveries(60_000).await;
+            (cluster.history.headers.clone(), cluster.peers.lock().votes.clone())
+        })
+    };
+    assert!(run() == run());
 }
 
 fn run_seeds(run_seed: fn(u64)) {

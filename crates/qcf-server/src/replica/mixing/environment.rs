@@ -14,7 +14,7 @@ use qcf_protocol::{
     mixing::{BatchId, ENVELOPE_RECORD_COUNT, HopId, StoredEnvelope, Transaction},
 };
 use rand::{SeedableRng, rngs::StdRng};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use super::{
     audit_cache::AuditCache,
@@ -31,6 +31,7 @@ use crate::replica::{
     peers::Peers,
     storage::disk::{omit_damaged, spawn_blocking_task},
     time::{RoundTrips, to_ms, to_unix_ms},
+    watch,
 };
 use crate::{hooks::Hooks, ledger::mixing::Batch};
 

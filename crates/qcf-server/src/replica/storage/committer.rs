@@ -8,11 +8,14 @@ use futures::{
 };
 use qcf_consensus::Runtime;
 use qcf_protocol::{Block, NonceProof};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use super::disk::{Disk, LogEntry, spawn_blocking_task};
-use crate::ledger::{Append, Executed, IndexChecksum, IndexUpdate};
 use crate::replica::{KeySource, Tip, pending::nonces::NonceReply};
+use crate::{
+    ledger::{Append, Executed, IndexChecksum, IndexUpdate},
+    replica::watch,
+};
 
 /// The agreed time between two snapshots, and so about what a restart replays.
 const SNAPSHOT_INTERVAL_MS: u64 = 10_000;
