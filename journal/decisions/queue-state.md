@@ -26,7 +26,8 @@ closed.
 `tests/queue/model.rs` runs 50 random steps for each seed on one profile. It queues, repeats, edits and cancels notes, deletes replies,
 sends backups, abandons keys and restores the file. Its syncs run in pairs, are killed, and lose their uploads or answers. After each whole
 sync, every note must be in exactly one reported state. At the end, each has arrived once or is reported, and neither a cancelled text nor
-its backup has left.
+its backup has left. A second test adds direct sends of queued texts, which are accepted, refused or unconfirmed, and copies of the profile.
+Their absence had hidden [last-201](../bugs/fixed/client/last-201.md).
 
 ## What remains
 

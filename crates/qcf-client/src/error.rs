@@ -88,11 +88,13 @@ pub enum InputError {
     RequestDeleted,
     #[error("the request is over 30 days old, and its sender no longer looks for replies")]
     ReplyTooLate,
-    /// These three only say why a note has [left the queue](crate::QueueState::Rejected).
+    /// These four only say why a note has [left the queue](crate::QueueState::Rejected).
     #[error(
         "this profile is a copy or a restored backup, and the original may have sent the note; queue it again if it has not"
     )]
     ProfileCopied,
+    #[error("the same text was sent directly, and may have arrived; queue it again if it has not")]
+    PossiblySentDirectly,
     #[error(
         "the syncs have too little time for its proof of work, and it held up other notes; shorten it, or queue it again and give the syncs a larger time budget"
     )]

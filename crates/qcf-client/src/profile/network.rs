@@ -115,7 +115,7 @@ impl Transaction<'_> {
         if !has_new_epoch {
             return Ok(());
         }
-        self.check_undelivered_notes(network, 0)?;
+        self.mark_abandoned_notes(network)?;
         self.update_desk_subscriptions(network)
     }
 

@@ -238,7 +238,7 @@ impl Transaction<'_> {
     }
 
     /// Stores `draft`, which has no conflict, as [`DraftStatus::Sending`]. It replaces the unsent drafts
-    /// with the same recipient and note, so that repeating a refused command leaves no copies.
+    /// with the same recipient and note that are not queued, so that repeating a refused command leaves no copies.
     pub(super) fn start_sending(
         &self,
         profile: &Profile,
@@ -246,7 +246,6 @@ impl Transaction<'_> {
     ) -> StorageResult<SendAttempt> {
         self.store_edit(draft)?;
         self.delete_unsent_copies(draft)?;
-        self.supersede_uploading_copy(draft)?;
         self.mark_send_started(draft.id)?;
         self.start_attempt(profile, draft.id)
     }

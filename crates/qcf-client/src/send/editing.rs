@@ -199,19 +199,17 @@ impl Transaction<'_> {
         self.delete::<Resend>(entry_id).map(drop)
     }
 
-    /// Deletes the other unsent drafts with the text of `draft`, those of waiting resends included.
+    /// Deletes the other unsent drafts with the text of `draft`, those of waiting resends included. A queued one stays.
     pub(super) fn delete_unsent_copies(&self, draft: &Draft) -> StorageResult<()> {
         for other in self.list::<Draft>()? {
             if other.id != draft.id
                 && other.has_same_text(draft)
                 && !self.has_running_attempt(&other.id)?
+                && self.get_queue_state(&other.id)? != Some(QueueState::Waiting)
             {
                 // A tombstone would cancel a waiting send, which stores its draft again if it still runs.
                 match self.delete::<WaitingSend>(&other.id)? {
                     true => _ = self.delete::<Draft>(&other.id)?,
-                    false if self.get_queue_state(&other.id)? == Some(QueueState::Waiting) => {
-                        self.replace_queued_draft(other.id, draft.id)?
-                    }
                     false => self.replace_draft_with_tombstone(other.id)?,
                 }
             }
@@ -222,7 +220,7 @@ impl Transaction<'_> {
                 self.cancel_resend(&entry_id)?;
             }
         }
-        self.dismiss_lost_copies(draft)
+        Ok(())
     }
 
     fn find_draft_with_text(&self, draft: &Draft) -> StorageResult<Option<Digest>> {

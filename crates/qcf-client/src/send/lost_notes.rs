@@ -6,8 +6,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, Network};
 
-use super::{Draft, OutboxEntry, queue::QueuedSend, status::SendEvent};
-use crate::profile::{Entry, StorageResult, Transaction};
+use super::{Draft, OutboxEntry, SendStatus, queue::QueuedSend, status::SendEvent};
+use crate::{
+    core::FreshTerms,
+    profile::{Entry, StorageResult, Transaction},
+};
 
 /// The outbox entry `id` of a sync, until a sync has seen its batches finished.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -45,24 +48,46 @@ pub(super) fn is_key_abandoned(network: &Network, key_number: u64) -> bool {
 }
 
 impl Transaction<'_> {
-    /// Marks the accepted notes whose key `network` has abandoned. Any other note is delivered if it precedes
-    /// `first_unfinished_slot`, which is from a checkpoint that is no later than `network`, or 0.
-    pub(crate) fn check_undelivered_notes(
-        &self,
-        network: &Network,
-        first_unfinished_slot: u64,
-    ) -> StorageResult<()> {
-        for UndeliveredNote { id, key_number, last_slot } in self.list()? {
-            if is_key_abandoned(network, key_number) {
-                // For an unconfirmed upload, the manifests of its first slot decide first.
-                if self.get::<OutboxEntry>(&id)?.is_some_and(|entry| entry.status.is_accepted()) {
-                    self.mark_note_lost(id, SendEvent::KeyAbandoned)?;
-                }
-            } else if last_slot < first_unfinished_slot {
-                self.delete::<UndeliveredNote>(&id)?;
+    /// Marks the accepted notes whose key `network` has abandoned.
+    pub(crate) fn mark_abandoned_notes(&self, network: &Network) -> StorageResult<()> {
+        for UndeliveredNote { id, key_number, .. } in self.list()? {
+            // For an unconfirmed upload, the manifests of its first slot decide first.
+            if is_key_abandoned(network, key_number)
+                && self.get::<OutboxEntry>(&id)?.is_some_and(|entry| entry.status.is_accepted())
+            {
+                self.mark_note_lost(id, SendEvent::KeyAbandoned)?;
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::mark_abandoned_notes`]. Any other note whose slots are finished under `terms` is delivered,
+    /// unless they are so late that its batch can have been deleted.
+    pub(super) fn check_undelivered_notes(&self, terms: &FreshTerms) -> StorageResult<()> {
+        let (network, time_ms) =
+            (terms.checkpoint.get_network(), terms.checkpoint.estimate_time_ms());
+        self.mark_abandoned_notes(network)?;
+        for UndeliveredNote { id, key_number, last_slot } in self.list()? {
+            if is_key_abandoned(network, key_number)
+                || last_slot >= terms.get_first_unfinished_slot()
+            {
+                continue;
+            }
+            match self.get::<OutboxEntry>(&id)?.map(|entry| entry.status) {
+                Some(SendStatus::Accepted(it)) if it.can_have_been_dropped(network, time_ms) => {
+                    self.mark_note_lost(id, SendEvent::PossiblyDropped)?
+                }
+                _ => _ = self.delete::<UndeliveredNote>(&id)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a sync has seen the batches of the accepted entry `id` finished.
+    pub(super) fn is_note_delivered(&self, id: &Digest) -> StorageResult<bool> {
+        Ok(self.get::<QueuedSend>(id)?.is_some()
+            && self.get::<UndeliveredNote>(id)?.is_none()
+            && self.get::<LostNote>(id)?.is_none())
     }
 
     /// Applies `event` to entry `id`, and has later syncs report it.

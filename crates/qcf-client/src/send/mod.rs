@@ -12,6 +12,7 @@ mod commit_padding;
 mod content;
 mod deletion;
 mod delivery;
+mod direct_copies;
 mod drafts;
 mod editing;
 mod log_search;

@@ -7,8 +7,8 @@ use qcf_protocol::{
 };
 
 use super::{
-    Draft, Recipient, SendStatus, backup_status::PendingBackup, log_search::OutcomeSearch,
-    lost_notes::UndeliveredNote, queue::QueuedSend, status::SendEvent,
+    Draft, Recipient, SendStatus, backup_status::PendingBackup, deletion::ignore_damage,
+    log_search::OutcomeSearch, lost_notes::UndeliveredNote, queue::QueuedSend, status::SendEvent,
 };
 use crate::{
     Client, InputError, Profile, ProfileError,
@@ -279,6 +279,9 @@ impl Transaction<'_> {
                 self.put(&StoredProgress { id: *id, progress }).map(|()| None)
             }
             SendEvent::BackupSaved | SendEvent::ManifestAdvanced(_) => Ok(None),
+            SendEvent::PossiblyDropped if self.is_note_delivered(id)? => {
+                self.apply_status_event(id, SendEvent::NoReceipt)
+            }
             event => self.apply_status_event(id, event),
         }
     }
@@ -296,6 +299,7 @@ impl Transaction<'_> {
         let Some(entry) = self.get::<OutboxEntry>(id)? else {
             return self.apply_backup_event(id, event).map(|()| None);
         };
+        let was_unconfirmed = self.is_unconfirmed_direct_send(id)?;
         let mut entry = entry.apply_event(event);
         if entry.status == SendStatus::Refused {
             self.close_request(id)?;
@@ -304,7 +308,18 @@ impl Transaction<'_> {
         if entry.status.is_resolved() {
             self.delete::<OutcomeSearch>(id)?;
         }
-        self.put_outbox_entry(&entry).map(|()| Some(entry))
+        self.put_outbox_entry(&entry)?;
+        if was_unconfirmed && !matches!(entry.status, SendStatus::Uploading(_)) {
+            ignore_damage(self.resolve_queued_copies(id, &entry.status))?;
+        }
+        Ok(Some(entry))
+    }
+
+    /// Returns whether entry `id` is [`SendStatus::Uploading`], and not the upload of a sync.
+    pub(super) fn is_unconfirmed_direct_send(&self, id: &Digest) -> StorageResult<bool> {
+        let status = self.get::<OutboxEntry>(id)?.map(|entry| entry.status);
+        Ok(matches!(status, Some(SendStatus::Uploading(_)))
+            && self.get::<QueuedSend>(id)?.is_none())
     }
 
     pub(super) fn put_outbox_entry(&self, entry: &OutboxEntry) -> StorageResult<()> {

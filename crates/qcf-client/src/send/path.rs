@@ -7,8 +7,9 @@ use std::{mem::discriminant, time::Duration};
 
 use parking_lot::Mutex;
 use qcf_protocol::{
-    ServerIndex,
+    Network, ServerIndex,
     codec::encode,
+    delay::MAX_EXTENDED_PERIOD_COUNT,
     mixing::{ManifestProgress, SentSubmission},
 };
 use tokio::time::Instant;
@@ -47,6 +48,8 @@ pub(crate) struct Collected {
     pub is_backup_saved: bool,
     /// See [`SendStatus::Incomplete`]. `outcome` is then [`Outcome::Unresolvable`].
     pub is_incomplete: bool,
+    /// See [`SendEvent::PossiblyDropped`]. `outcome` is then [`Outcome::Unresolvable`].
+    is_possibly_dropped: bool,
     pub traffic: Traffic,
 }
 
@@ -128,6 +131,7 @@ impl Collected {
         let backup = self.is_backup_saved.then_some(SendEvent::BackupSaved);
         let result = match self.is_incomplete {
             true => Some(SendEvent::PartAbandoned),
+            false if self.is_possibly_dropped => Some(SendEvent::PossiblyDropped),
             false => SendEvent::from_outcome(&self.outcome),
         };
         [acknowledgement, backup, result].into_iter().flatten().collect()
@@ -190,9 +194,13 @@ impl PendingReceipt {
         let has_backup = self.has_backup();
         let backup_outcome = outcomes.pop_if(|_| has_backup);
         let is_abandoned = |it: &Outcome| matches!(it, Outcome::Refused(Refusal::BatchAbandoned));
+        let is_incomplete = outcomes.iter().any(is_abandoned) && !outcomes.iter().all(is_abandoned);
+        let outcome = combine_outcomes(outcomes);
         Collected {
-            is_incomplete: outcomes.iter().any(is_abandoned) && !outcomes.iter().all(is_abandoned),
-            outcome: combine_outcomes(outcomes),
+            is_incomplete,
+            is_possibly_dropped: matches!(outcome, Outcome::Unresolvable)
+                && self.can_have_been_dropped(&core.get_network(), time_ms),
+            outcome,
             accepted: accepted.map(|it| create_pending_receipt(&it, has_backup, self.due_ms)),
             is_backup_saved: matches!(backup_outcome, Some(Outcome::Saved(_))),
             traffic,
@@ -209,6 +217,15 @@ impl PendingReceipt {
     pub fn has_short_slot(&self) -> bool {
         let slot_ms = self.get_slot_range_ms();
         slot_ms.end - slot_ms.start <= u64::from(MAX_SHORT_SLOT_S) * 1000
+    }
+
+    /// Returns whether the servers can have deleted the batch of its first record unfinished by `time_ms`,
+    /// because [`MAX_EXTENDED_PERIOD_COUNT`] later periods were extended. No header says whether they have.
+    pub(super) fn can_have_been_dropped(&self, network: &Network, time_ms: u64) -> bool {
+        let schedule = network.get_schedule();
+        let period = schedule.get_period(self.state.upload_deadline_ms);
+        let expired_count = schedule.get_retained_periods(time_ms).start().saturating_sub(period);
+        expired_count as usize > MAX_EXTENDED_PERIOD_COUNT
     }
 
     /// Returns whether the submission holds the backup of its request.

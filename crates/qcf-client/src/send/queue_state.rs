@@ -51,8 +51,9 @@ enum StoredCause {
     DeviceRevoked,
     ProfileCopied,
     WorkTooSlow,
-    /// Another draft with its text was sent during its upload, so it never becomes a draft again.
-    SentDirectly,
+    PossiblySentDirectly,
+    /// During its upload, the servers accepted this draft with its text. So it never becomes a draft again.
+    Superseded(Digest),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -96,6 +97,7 @@ impl From<&InputError> for StoredCause {
             InputError::DeviceRevoked => Self::DeviceRevoked,
             InputError::ProfileCopied => Self::ProfileCopied,
             InputError::WorkTooSlow => Self::WorkTooSlow,
+            InputError::PossiblySentDirectly => Self::PossiblySentDirectly,
             _ => Self::InvalidDraft,
         }
     }
@@ -136,7 +138,8 @@ impl Transaction<'_> {
         };
         Ok(Some(QueueState::Rejected(match cause {
             StoredCause::Edited => return Ok(Some(QueueState::Edited)),
-            StoredCause::SentDirectly => return Ok(None),
+            StoredCause::Superseded(_) => return Ok(None),
+            StoredCause::PossiblySentDirectly => InputError::PossiblySentDirectly,
             StoredCause::InvalidDraft => {
                 self.check_draft(&draft, true)?.err().unwrap_or(InputError::DraftRejected)
             }
@@ -195,10 +198,19 @@ impl Transaction<'_> {
         let mut uploading_drafts = self.list_uploading_drafts()?.into_iter();
         if let Some(uploading) = uploading_drafts.find(|it| it.has_same_text(draft)) {
             self.replace_queued_draft(draft.id, uploading.id)?;
-            return self.delete::<DequeuedNote>(&uploading.id).map(|_| uploading.id);
+            if !self.is_draft_superseded(&uploading.id)? {
+                self.delete::<DequeuedNote>(&uploading.id)?;
+            }
+            return Ok(uploading.id);
         }
         self.store_edit(draft)?;
+        for copy in self.list_queued_drafts()? {
+            if copy.id != draft.id && copy.has_same_text(draft) {
+                self.replace_queued_draft(copy.id, draft.id)?;
+            }
+        }
         self.delete_unsent_copies(draft)?;
+        self.dismiss_lost_copies(draft)?;
         self.clear_send_marks(&draft.id)?;
         self.reset_work_delay(&draft.id)?;
         self.delete::<DequeuedNote>(&draft.id)?;
@@ -228,27 +240,40 @@ impl Transaction<'_> {
 
     /// Takes a waiting note out of the queue, and an uploading one once its upload is known to be lost.
     pub(super) fn reject_draft(&self, draft_id: Digest, error: &InputError) -> StorageResult<()> {
+        if self.is_draft_superseded(&draft_id)? {
+            return Ok(());
+        }
         if self.get_queue_state(&draft_id)? == Some(QueueState::Waiting) {
             self.mark_send_started(draft_id)?;
         }
         self.put(&DequeuedNote { draft_id, cause: error.into() })
     }
 
-    /// Keeps a note with the text of `draft`, which is sent directly, from returning to the queue.
-    pub(super) fn supersede_uploading_copy(&self, draft: &Draft) -> StorageResult<()> {
-        for copy in self.list_uploading_drafts()?.iter().filter(|it| it.has_same_text(draft)) {
-            self.put(&DequeuedNote { draft_id: copy.id, cause: StoredCause::SentDirectly })?;
-            self.claim_queue()?;
-        }
-        Ok(())
+    /// Keeps the uploading note `draft_id` from returning to the queue: the servers have accepted its text as
+    /// draft `successor_id`.
+    pub(super) fn mark_draft_superseded(
+        &self,
+        draft_id: Digest,
+        successor_id: Digest,
+    ) -> StorageResult<()> {
+        self.put(&DequeuedNote { draft_id, cause: StoredCause::Superseded(successor_id) })?;
+        self.claim_queue()
+    }
+
+    pub(super) fn is_draft_superseded(&self, draft_id: &Digest) -> StorageResult<bool> {
+        let note = self.get::<DequeuedNote>(draft_id)?;
+        Ok(note.is_some_and(|note| matches!(note.cause, StoredCause::Superseded(_))))
     }
 
     /// Makes the note of entry `id`, which will never appear, a queued draft again.
     pub(super) fn requeue_entry(&self, id: Digest) -> StorageResult<()> {
         let Some(draft_id) = self.revert_entry(&id)? else { return Ok(()) };
         match self.get::<DequeuedNote>(&draft_id)? {
-            Some(DequeuedNote { cause: StoredCause::SentDirectly, .. }) => {
-                self.replace_draft_with_tombstone(draft_id)
+            Some(DequeuedNote { cause: StoredCause::Superseded(successor_id), .. }) => {
+                match self.get_latest_record_id(&successor_id)? {
+                    Some(_) => self.replace_queued_draft(draft_id, successor_id),
+                    None => self.replace_draft_with_tombstone(draft_id),
+                }
             }
             Some(_) => self.delete::<QueuedNote>(&draft_id).map(drop),
             None => self.clear_send_marks(&draft_id),

@@ -100,6 +100,9 @@ impl Transaction<'_> {
             Ok(checked) => checked,
             Err(error) => return Ok(Err(error)),
         };
+        if self.has_pending_direct_copy(&draft)? {
+            return Ok(Ok(Err(QueueDelay::EarlierUpload)));
+        }
         // It would take a mailbox of its own, although it need not.
         if let Some(recipient) = checked.get_anonymous_recipient()
             && checked.reply_mailbox.is_none()

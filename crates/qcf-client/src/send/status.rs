@@ -97,6 +97,8 @@ pub(super) enum SendEvent {
     /// The verified log of the expired record lacks it, or the manifest of its finished slot does.
     NotInLog,
     NoReceipt,
+    /// Like [`Self::NoReceipt`], so late that the servers may have deleted its batch unfinished.
+    PossiblyDropped,
     /// See [`SendStatus::Incomplete`].
     PartAbandoned,
     /// See [`SendStatus::KeyAbandoned`].
@@ -171,13 +173,13 @@ impl SendStatus {
             (status, _) if status.is_resolved() => status,
             (_, SendEvent::PartAbandoned) => Self::Incomplete,
             (_, SendEvent::Saved(proof)) => Saved(proof),
-            (status, SendEvent::NoReceipt | SendEvent::NotInLog)
+            (status, SendEvent::NoReceipt | SendEvent::PossiblyDropped | SendEvent::NotInLog)
                 if status == Self::AcceptedWithoutReceipt =>
             {
                 status
             }
             (status, SendEvent::NoReceipt) if status.is_accepted() => Self::AcceptedWithoutReceipt,
-            (_, SendEvent::NoReceipt) => Unresolvable,
+            (_, SendEvent::NoReceipt | SendEvent::PossiblyDropped) => Unresolvable,
             (_, SendEvent::NotInLog) => Refused,
             // Another call may have asked for the receipt while the original send was suspended.
             (Uploading(..) | Unresolvable, SendEvent::NeverLeft) if !is_resubmitted => Refused,

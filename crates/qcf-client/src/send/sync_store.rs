@@ -184,8 +184,7 @@ impl Transaction<'_> {
         terms: &UploadTerms,
     ) -> StorageResult<StartedUpload> {
         self.claim_queue()?;
-        let network = terms.terms.checkpoint.get_network();
-        self.check_undelivered_notes(network, terms.terms.get_first_unfinished_slot())?;
+        self.check_undelivered_notes(&terms.terms)?;
         let (mut started, slot) = (StartedUpload::default(), terms.slot_keys[0].slot);
         let earlier = self.get::<UnconfirmedUpload>(&())?;
         // The server's verdict covers only these keys, and padding may stand for a note under all of its own.
@@ -211,7 +210,9 @@ impl Transaction<'_> {
         // A repeat commits too, which makes a commit durable that a kill has cut short.
         let (id, progress) = (Draft::generate_id(), ManifestProgress::default());
         self.put(&UnconfirmedUpload { id, slot, entry_id, progress })?;
-        started.entry = self.load_uploading_entry(entry_id)?;
+        if !(started.is_repeat && self.has_direct_copy(entry_id)?) {
+            started.entry = self.load_uploading_entry(entry_id)?;
+        }
         started.lock = Some((id, self.acquire_lock(self.get_upload_lock_id())?));
         Ok(started)
     }
@@ -238,6 +239,13 @@ impl Transaction<'_> {
         } else if end.is_replaced {
             // A note makes a commit slower, so the padding in its place is resolved like any other.
             self.put(&UnconfirmedUpload { entry_id: None, ..upload })?;
+        }
+        // Padding has repeated a note whose text is sent directly. No sync asks for its manifests any more.
+        if end.is_confirmed
+            && entry_id.is_none()
+            && let Some((id, _)) = self.load_uploading_entry(upload.entry_id)?
+        {
+            self.dequeue_unresolved_entry(id, SendEvent::NoReceipt)?;
         }
         match (entry_id, end.accepted) {
             (Some(id), Some(accepted)) => self.accept_entry(id, &accepted),
@@ -274,12 +282,10 @@ impl Transaction<'_> {
         match manifest_match {
             // Its later records may have another key, and arrive.
             ManifestMatch::Absent if !has_one_slot && is_key_abandoned(network, key_number) => {
-                self.dequeue_entry(&entry_id)?;
-                self.mark_note_lost(entry_id, SendEvent::KeyAbandoned).map(|()| None)
+                self.dequeue_unresolved_entry(entry_id, SendEvent::KeyAbandoned).map(|()| None)
             }
             ManifestMatch::Uncertain => {
-                self.dequeue_entry(&entry_id)?;
-                self.mark_note_lost(entry_id, SendEvent::NoReceipt).map(|()| None)
+                self.dequeue_unresolved_entry(entry_id, SendEvent::NoReceipt).map(|()| None)
             }
             ManifestMatch::Absent => self.requeue_entry(entry_id).map(|()| None),
             ManifestMatch::Saved(_) | ManifestMatch::Ambiguous => {
@@ -320,6 +326,25 @@ impl Transaction<'_> {
         self.dequeue_entry(&id)?;
         let event = SendEvent::Acknowledged(Box::new(pending.with_submission(sent)));
         self.apply_event(&id, event).map(|_| Some(id))
+    }
+
+    /// Returns whether a direct send has the text of outbox entry `id`, and is accepted or may become so.
+    fn has_direct_copy(&self, id: Option<Digest>) -> StorageResult<bool> {
+        let Some(sent) = id.map_or(Ok(None), |id| self.get_sent_draft(&id))? else {
+            return Ok(false);
+        };
+        Ok(self.is_draft_superseded(&sent.draft.id)?
+            || self.has_pending_direct_copy(&sent.draft)?)
+    }
+
+    /// Applies `event`, after which no sync can learn whether entry `id` has arrived. Syncs report the entry
+    /// unless the servers have accepted a direct send of its text.
+    fn dequeue_unresolved_entry(&self, id: Digest, event: SendEvent) -> StorageResult<()> {
+        let sent = self.get_sent_draft(&id)?;
+        let is_superseded = sent.map_or(Ok(false), |it| self.is_draft_superseded(&it.draft.id))?;
+        self.dequeue_entry(&id)?;
+        self.mark_note_lost(id, event)?;
+        if is_superseded { self.delete_lost_note(&id) } else { Ok(()) }
     }
 
     fn dequeue_entry(&self, id: &Digest) -> StorageResult<()> {

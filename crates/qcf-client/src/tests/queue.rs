@@ -1,5 +1,7 @@
 //! The queue, and the one shape of a sync.
 
+mod direct_copies;
+mod lost_batches;
 mod model;
 mod states;
 

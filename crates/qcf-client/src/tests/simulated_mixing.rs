@@ -40,6 +40,9 @@ pub enum MixingBehavior {
     RejectUpload(Rejection),
     /// A block takes the submission, whose records are never appended.
     AbandonBatch,
+    /// Like [`Self::AbandonBatch`], and someone who has decrypted its records gets them into a second batch of
+    /// the slot.
+    ResubmitRecords,
     /// A block takes the submission, and another record of each mailbox gets the same fingerprint.
     RepeatFingerprint,
     /// Like [`Self::RejectUpload`] with [`Rejection::Overloaded`], and a second batch of the slot has
@@ -110,6 +113,22 @@ impl Simulation {
             *behavior = MixingBehavior::AbandonBatch;
         }
         self.change_parameters(|parameters| parameters.min_key_number += 1);
+    }
+
+    /// Submits the records of the first unfinished batch again, `slot_offset` slots later.
+    pub fn resubmit_records(&self, slot_offset: u64) {
+        let batches = &mut self.lock().mixing.batches;
+        let (slot, mut records) = batches.pop_first().unwrap();
+        records.iter_mut().for_each(|(_, behavior)| *behavior = MixingBehavior::ResubmitRecords);
+        batches.entry(slot + slot_offset).or_default().extend(records);
+    }
+
+    /// Returns whether a batch or a log has the record of `submission`.
+    pub fn has_record(&self, submission: &Submission) -> bool {
+        let state = self.lock();
+        let log = state.ledger.logs.get(&submission.log);
+        state.mixing.batches.values().flatten().any(|(it, _)| it.record == submission.record)
+            || log.is_some_and(|records| records.contains(&submission.record))
     }
 
     /// Returns the time of the first recorded call for which `predicate` holds.
@@ -200,6 +219,10 @@ impl State {
                 }
                 let position = self.append_record(submission.log, submission.record);
                 let (mailbox, id) = (submission.log.mailbox, submission.compute_id());
+                if behavior == MixingBehavior::ResubmitRecords {
+                    forged_entries.push(ManifestEntry::new(mailbox, position, &id, salt));
+                    continue;
+                }
                 let count = if behavior == MixingBehavior::RepeatFingerprint { 2 } else { 1 };
                 entries.extend(
                     (0..count).map(|it| ManifestEntry::new(mailbox, position + it, &id, salt)),

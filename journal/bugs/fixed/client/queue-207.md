@@ -4,7 +4,7 @@
 
 **Cause.** A direct send replaced only the copies that were drafts, and not one that a sync had sealed.
 
-**Fix.** It marks that copy, which is deleted if its upload turns out to be lost.
+**Fix.** It marks that copy, which is deleted if its upload turns out to be lost. Since [last-201](last-201.md), only its acceptance does.
 
 **Cost.** If that upload has arrived, the text still arrives twice. A terminal and the page ask first, and a script may send one text twice.
 

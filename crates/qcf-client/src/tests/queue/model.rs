@@ -10,10 +10,13 @@ use rustix::fs::{XattrFlags, setxattr};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
-use super::{SLOT_MS, SYNC_INTERVAL_MS, create_long_note, create_simulation, queue, run_sync};
+use super::{
+    SLOT_MS, SYNC_INTERVAL_MS, create_long_note, create_simulation, direct_copies::send_directly,
+    queue, run_sync,
+};
 use crate::{
-    Client, Codename, Draft, DraftStatus, Error, FetchOptions, InputError, Profile, Recipient,
-    SendStatus, SyncUpload,
+    Client, Codename, Draft, DraftStatus, Error, FetchOptions, InputError, Outcome, Profile,
+    Recipient, SendStatus, SyncUpload,
     tests::{
         simulated_mixing::MixingBehavior,
         simulation::{Behavior, Simulation},
@@ -33,12 +36,18 @@ enum Expectation {
     AtMostOnce,
     /// Like `Withdrawn`, but a restore may have made it a rejected draft.
     RestoredWithdrawn,
+    /// The servers have accepted a direct send of its text, so no sync sends or reports it.
+    SentDirectly,
+    /// A direct send of its text is unconfirmed. One of the two arrives, or the syncs report the note.
+    PossiblySentDirectly,
 }
 
 /// One text, with every draft under which the user has queued it.
 struct ModelNote {
     drafts: Vec<Draft>,
     expectation: Expectation,
+    /// How often its text may arrive: twice if a direct send has followed an upload that the servers hold.
+    max_count: usize,
 }
 
 struct Model {
@@ -112,7 +121,11 @@ impl Model {
             }
         }
         queue(source, &draft);
-        self.notes.push(ModelNote { drafts: vec![draft], expectation: Expectation::Delivered });
+        self.notes.push(ModelNote {
+            drafts: vec![draft],
+            expectation: Expectation::Delivered,
+            max_count: 1,
+        });
     }
 
     /// Queues a note again, edits it or cancels it, as from a tab that shows any of its drafts.
@@ -155,6 +168,73 @@ impl Model {
                 Err(error) => panic!("{error}"),
             },
         }
+    }
+
+    /// Sends the text of a queued note directly, queues such a text again, or moves to a copy of the profile.
+    async fn run_direct_step(&mut self) {
+        let source = open_client(&self.simulation, &self.directory);
+        let command = self.rng.random_range(0..10);
+        println!("direct command {command}");
+        match command {
+            0..2 => {
+                self.simulation.set_mixing_behavior(MixingBehavior::StallUpload);
+                run_sync(&source).await;
+                self.simulation.set_mixing_behavior(MixingBehavior::Honest);
+                self.send_queued_text(&source).await;
+            }
+            2..6 => self.send_queued_text(&source).await,
+            6..9 => {
+                let texts = list_unaccepted_texts(source.get_profile());
+                for note in
+                    self.notes.iter().filter(|it| it.expectation == Expectation::SentDirectly)
+                {
+                    let copy = Draft { id: Draft::generate_id(), ..note.drafts[0].clone() };
+                    if texts.contains(&copy.note)
+                        && !source.get_profile().is_unanswerable_reply(&copy).unwrap()
+                    {
+                        assert!(queue(&source, &copy).is_uploading);
+                    }
+                }
+            }
+            _ => {
+                let backup = fs::read(self.get_database_path()).unwrap();
+                drop(source);
+                let path = self.get_database_path();
+                fs::rename(&path, path.with_file_name(Draft::generate_id().to_string())).unwrap();
+                fs::write(path, backup).unwrap();
+            }
+        }
+    }
+
+    async fn send_queued_text(&mut self, source: &Client) {
+        let (profile, texts) = (source.get_profile(), list_unaccepted_texts(source.get_profile()));
+        let is_queued = |note: &&mut ModelNote| {
+            note.expectation == Expectation::Delivered && texts.contains(&note.drafts[0].note)
+        };
+        let Some(note) = self.notes.iter_mut().find(is_queued) else { return };
+        let copy = Draft { id: Draft::generate_id(), ..note.drafts[0].clone() };
+        if profile.is_unanswerable_reply(&copy).unwrap() {
+            return;
+        }
+        let has_arrived = profile.list_outbox().unwrap().iter().any(|entry| {
+            let sent = profile.get_sent_draft(&entry.get_id()).unwrap();
+            sent.unwrap().note == copy.note && self.simulation.has_record(&entry.submission)
+        });
+        let behaviors =
+            [MixingBehavior::Honest, MixingBehavior::OfflineUpload, MixingBehavior::StallUpload];
+        let behavior = *behaviors.choose(&mut self.rng).unwrap();
+        let report = send_directly(&self.simulation, source, &copy, behavior).await;
+        if let Outcome::Refused(_) = report.outcome {
+            if self.rng.random_bool(0.7) {
+                profile.delete_draft(&copy.id).unwrap();
+            }
+            return;
+        }
+        note.max_count += usize::from(has_arrived);
+        note.expectation = match behavior {
+            MixingBehavior::Honest => Expectation::SentDirectly,
+            _ => Expectation::PossiblySentDirectly,
+        };
     }
 
     /// Runs two syncs at once, whose reports nobody reads.
@@ -203,6 +283,11 @@ impl Model {
                 Expectation::Withdrawn | Expectation::RestoredWithdrawn => {
                     Expectation::RestoredWithdrawn
                 }
+                // The backup may have the unconfirmed upload, and lack the direct send.
+                Expectation::SentDirectly | Expectation::PossiblySentDirectly => {
+                    note.max_count = 2;
+                    Expectation::AtMostOnce
+                }
                 _ => Expectation::AtMostOnce,
             };
         }
@@ -215,15 +300,22 @@ impl Model {
         assert_eq!(upload.queued_count, queued_texts.len());
         assert_eq!(upload.delay.is_some(), upload.queued_count > 0);
         let accepted_texts = list_entry_texts(profile, |_, status| status.is_accepted());
-        let texts = [queued_texts, accepted_texts, list_reported_texts(profile, upload)].concat();
-        for ModelNote { drafts, expectation } in &self.notes {
+        let reported_texts = list_reported_texts(profile, upload);
+        let texts = [queued_texts, accepted_texts, reported_texts.clone()].concat();
+        for ModelNote { drafts, expectation, max_count } in &self.notes {
             let (text, count) = (&drafts[0].note, count_text(&texts, &drafts[0].note));
             match expectation {
                 Expectation::Delivered => assert_eq!(count, 1, "{text}: {upload:?}"),
                 Expectation::Withdrawn => assert_eq!(count, 0, "{text}: {upload:?}"),
                 Expectation::AtMostOnce | Expectation::RestoredWithdrawn => {
-                    assert!(count <= 1, "{text}: {upload:?}")
+                    assert!(count <= *max_count, "{text}: {upload:?}")
                 }
+                // An abandonment also reports its queued upload, if the servers had accepted that.
+                Expectation::SentDirectly => assert!(
+                    self.has_abandoned_key && *max_count > 1 || !reported_texts.contains(text),
+                    "{text}: {upload:?}"
+                ),
+                Expectation::PossiblySentDirectly => {}
             }
         }
     }
@@ -240,7 +332,13 @@ impl Model {
             }
         }
         assert_eq!(upload.queued_count, 0, "{upload:?}");
-        assert!(self.has_abandoned_key || upload.possibly_lost_ids.is_empty());
+        let lost_texts =
+            list_entry_texts(source.get_profile(), |id, _| upload.possibly_lost_ids.contains(id));
+        let has_direct_send = |text: &String| {
+            let mut notes = self.notes.iter().filter(|note| note.drafts[0].note == *text);
+            notes.any(|it| it.expectation == Expectation::PossiblySentDirectly || it.max_count > 1)
+        };
+        assert!(self.has_abandoned_key || lost_texts.iter().all(has_direct_send), "{upload:?}");
         assert!(
             upload.rejected_drafts.iter().all(|it| it.1 == InputError::ProfileCopied),
             "{upload:?}"
@@ -254,7 +352,7 @@ impl Model {
         let backups = restored.get_profile().list_restored_requests().unwrap();
         let reported_texts = list_reported_texts(source.get_profile(), &upload);
         assert!(!received_texts.iter().any(|text| text.starts_with("edit")));
-        for (index, ModelNote { drafts, expectation }) in self.notes.iter().enumerate() {
+        for (index, ModelNote { drafts, expectation, max_count }) in self.notes.iter().enumerate() {
             let (text, count) = (&drafts[0].note, count_text(&received_texts, &drafts[0].note));
             let has_backup =
                 backups.iter().any(|it| it.note.starts_with(&format!("note {index}.")));
@@ -265,7 +363,12 @@ impl Model {
                 Expectation::Withdrawn | Expectation::RestoredWithdrawn => {
                     assert_eq!((count, has_backup), (0, false), "{text}")
                 }
-                _ => assert!(count <= 1, "{text}"),
+                Expectation::SentDirectly | Expectation::PossiblySentDirectly
+                    if !self.has_abandoned_key && !reported_texts.contains(text) =>
+                {
+                    assert!((1..=*max_count).contains(&count), "{count} of {text}")
+                }
+                _ => assert!(count <= *max_count, "{count} of {text}"),
             }
         }
     }
@@ -295,7 +398,9 @@ fn list_entry_texts(
 
 fn list_unaccepted_texts(profile: &Profile) -> Vec<String> {
     let waiting_texts = profile.list_queued_drafts().unwrap().into_iter().map(|draft| draft.note);
-    let uploading_texts = list_entry_texts(profile, |_, it| matches!(it, SendStatus::Uploading(_)));
+    let uploading_texts = list_entry_texts(profile, |id, status| {
+        matches!(status, SendStatus::Uploading(_)) && profile.is_queued_send(id).unwrap()
+    });
     waiting_texts.chain(uploading_texts).collect()
 }
 
@@ -308,6 +413,15 @@ fn list_reported_texts(profile: &Profile, upload: &SyncUpload) -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn each_queued_note_arrives_once_or_is_reported_and_no_cancelled_text_leaves() {
+    run_seeds(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn direct_sends_of_queued_texts_lose_no_note_and_repeat_none() {
+    run_seeds(true).await;
+}
+
+async fn run_seeds(has_direct_sends: bool) {
     let seeds = std::env::var("QCF_QUEUE_SEEDS").unwrap_or_else(|_| "0..16".to_owned());
     let (first_seed, end_seed) = seeds.split_once("..").unwrap();
     for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
@@ -315,6 +429,9 @@ async fn each_queued_note_arrives_once_or_is_reported_and_no_cancelled_text_leav
         let mut model = Model::new(seed).await;
         for _ in 0..STEP_COUNT {
             model.run_step().await;
+            if has_direct_sends && model.rng.random_bool(0.4) {
+                model.run_direct_step().await;
+            }
         }
         model.check_deliveries().await;
     }

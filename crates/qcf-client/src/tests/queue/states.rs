@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Leaves the first queued note sealed, and lets no server get it.
-async fn lose_upload(simulation: &Simulation, client: &Client) {
+pub(super) async fn lose_upload(simulation: &Simulation, client: &Client) {
     simulation.set_mixing_behavior(MixingBehavior::StallUpload);
     assert!(!run_sync(client).await.upload.unwrap().is_confirmed);
     simulation.set_mixing_behavior(MixingBehavior::Honest);
