@@ -59,8 +59,9 @@ pub use self::{
     },
     send::{
         AddressHint, BackupReport, BackupStatus, ClaimedDraft, Deletion, Draft, DraftConflict,
-        DraftStatus, MAX_SHORT_SLOT_S, Note, NoteSize, OutboxEntry, PendingReceipt, PrivacyWarning,
-        QueueDelay, QueueReport, QueueState, Recipient, RecordBuilder, SearchResult, SendOptions,
-        SendProgress, SendReport, SendStatus, SyncDifference, SyncUpload, UnfinishedSends,
+        DraftStatus, MAX_SHORT_SLOT_S, Note, NoteSize, OutboxEntry, PaddingReport, PendingReceipt,
+        PrivacyWarning, QueueDelay, QueueReport, QueueState, Recipient, RecordBuilder,
+        SearchResult, SendOptions, SendProgress, SendReport, SendStatus, SyncDifference,
+        SyncUpload, UnfinishedSends, upload_padding,
     },
 };

@@ -118,6 +118,9 @@ pub enum Operation {
         /// Whether no person waits for the result.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_background: bool,
+        /// Whether the phone also gets the terms and uploads padding, as a sync does.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_upload: bool,
     },
     Register {
         address: String,

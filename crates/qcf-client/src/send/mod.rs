@@ -31,6 +31,7 @@ mod sealing;
 mod status;
 mod submission;
 mod sync_schedule;
+mod sync_steps;
 mod sync_store;
 mod sync_upload;
 mod turn;
@@ -59,12 +60,12 @@ pub use self::{
     queue_state::QueueState,
     records::{Note, RecordBuilder},
     status::{PendingReceipt, SendStatus},
+    sync_steps::{PaddingReport, upload_padding},
     sync_upload::{QueueDelay, SyncUpload},
 };
 pub(crate) use self::{
-    drafts::SentDraft,
-    note_size::format_characters,
-    sync_upload::{DownloadGuards, PreparedUpload},
+    drafts::SentDraft, note_size::format_characters, sync_steps::DownloadGuards,
+    sync_upload::PreparedUpload,
 };
 use crate::{
     Client, Error,

@@ -28,6 +28,7 @@ const WORK_TIME_PER_EVALUATION: Duration = Duration::from_micros(400);
 const MIN_WORK_WINDOW: Duration = Duration::from_millis(500);
 
 /// What decides the pauses before an upload. None of it depends on the queue.
+#[derive(Default)]
 pub(super) struct PauseInputs {
     pub last_beacon: Option<LastBeacon>,
     pub commit_duration: Duration,

@@ -13,12 +13,13 @@ use qcf_protocol::{
     mixing::{ManifestQuery, SentSubmission, UploadAnswer},
 };
 use tokio::{
-    sync::{oneshot, watch},
-    time::{Instant, sleep_until, timeout, timeout_at},
+    sync::oneshot,
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
-    sync_schedule::{PauseInputs, UploadPlan, get_reserved_time},
+    sync_schedule::{PauseInputs, UploadPlan},
+    sync_steps::{DownloadGuards, UploadSteps},
     sync_store::{
         CommitDuration, LastBeacon, SlotResult, StartedUpload, SyncState, UnconfirmedUpload,
         UploadEnd, UploadTerms,
@@ -31,12 +32,6 @@ use crate::{
     read::has_slow_link,
 };
 
-/// Longer than the device's own work between a response and the next request.
-const STEP_INTERVAL: Duration = Duration::from_millis(250);
-/// A sync waits this long at most for its downloads, whose pace the sealing of a note could change.
-const MAX_DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
-/// The same on a slow link, where the upload and a download would both miss their timeouts.
-const MAX_SLOW_DOWNLOAD_WAIT: Duration = Duration::from_secs(60);
 /// A sync downloads the manifests of an unconfirmed upload for this long, and the next one continues.
 const MAX_MANIFEST_TIME: Duration = Duration::from_secs(60);
 
@@ -80,13 +75,6 @@ pub enum QueueDelay {
     Storage,
 }
 
-/// The other downloads of a sync. Each holds a receiver until its last connection has closed.
-#[derive(Default)]
-pub(crate) struct DownloadGuards {
-    pub read: watch::Sender<()>,
-    pub collection: watch::Sender<()>,
-}
-
 /// What an upload takes from the profile before the first connection. No operation has connected yet.
 pub(crate) struct PreparedUpload {
     operation: Operation,
@@ -98,17 +86,8 @@ pub(crate) struct PreparedUpload {
 /// One call of [`Client::run_sync_upload`].
 struct UploadCall<'a> {
     client: &'a Client,
-    /// When the first connection was established.
-    origin: Instant,
-    deadline: Instant,
-    download_guards: &'a DownloadGuards,
+    steps: UploadSteps<'a>,
     report: Mutex<SyncUpload>,
-}
-
-impl DownloadGuards {
-    async fn wait_for_all(&self) {
-        tokio::join!(self.read.closed(), self.collection.closed());
-    }
 }
 
 impl fmt::Display for QueueDelay {
@@ -145,8 +124,7 @@ impl Client {
             Some(upload) => Some((upload, prepare_operation().await)),
             None => None,
         };
-        // The server that gives the terms gets the upload, and a race would favor lying ones.
-        let operation = prepare_operation().await.with_hedge_width(1);
+        let operation = prepare_operation().await;
         let pauses = PauseInputs { last_beacon, commit_duration, is_resolving: false };
         PreparedUpload { operation, pauses, abandoned_upload }
     }
@@ -162,9 +140,7 @@ impl Client {
     ) -> SyncUpload {
         let call = UploadCall {
             client: self,
-            origin,
-            deadline,
-            download_guards,
+            steps: UploadSteps { origin, deadline, download_guards },
             report: Mutex::default(),
         };
         if self.store_transitions_during(Box::pin(call.run_steps(prepared))).await.is_err() {
@@ -201,12 +177,7 @@ impl UploadCall<'_> {
             return Ok(());
         }
         let PreparedUpload { operation, mut pauses, abandoned_upload } = prepared;
-        let get_terms = async {
-            operation.connect_for_terms().await?;
-            self.wait_for_next_step().await;
-            operation.get_sync_terms().await
-        };
-        let Ok(Ok(terms)) = timeout_at(self.deadline, get_terms).await else {
+        let Ok(terms) = self.steps.get_terms(&operation).await else {
             self.close_connection(operation);
             self.record_delay(Some(QueueDelay::Network));
             return Ok(());
@@ -219,7 +190,7 @@ impl UploadCall<'_> {
             let (upload, operation) = abandoned_upload?;
             match is_slow {
                 true => _ = upload_end.await,
-                false => _ = self.wait_for_next_step().await,
+                false => _ = self.steps.wait_for_next_step().await,
             }
             Some((upload.id, self.read_slot(operation, upload, time_ms).await))
         };
@@ -242,7 +213,7 @@ impl UploadCall<'_> {
         let accepted_ids = accepted_ids.await?.into_iter().flatten().collect();
         self.report.lock().accepted_ids = accepted_ids;
 
-        match self.solve_work(&terms, self.deadline).await? {
+        match self.solve_work(&terms, self.steps.deadline).await? {
             work if work.is_empty() => Ok(()),
             work => profile.run_blocking(move |it| it.write(|it| it.add_work(work))).await,
         }
@@ -256,11 +227,8 @@ impl UploadCall<'_> {
         pauses: PauseInputs,
         guard: G,
     ) -> Result<(UploadTerms, StartedUpload, UploadEnd, Option<CommitDuration>), ProfileError> {
-        let terms_time = Instant::now();
-        self.wait_for_downloads(&operation).await;
-        let start = self.wait_for_next_step().await;
         let UploadPlan { slot_keys, work_end, schedule, delay } =
-            pauses.plan_upload(&operation, &terms, terms_time, start, self.deadline);
+            self.steps.wait_for_plan(&operation, &terms, pauses).await;
         self.record_delay(delay);
         let terms = UploadTerms { terms: Arc::new(terms), slot_keys };
 
@@ -350,7 +318,7 @@ impl UploadCall<'_> {
         let progress = Mutex::new(upload.progress);
         let download = operation.download_manifest(&query, time_ms, &progress);
         let result =
-            timeout_at(self.deadline.min(Instant::now() + MAX_MANIFEST_TIME), download).await;
+            timeout_at(self.steps.deadline.min(Instant::now() + MAX_MANIFEST_TIME), download).await;
         self.close_connection(operation);
         match result {
             Ok(Ok(Ok(manifest))) => SlotResult::Finished(Box::new(manifest)),
@@ -371,7 +339,7 @@ impl UploadCall<'_> {
             return Ok(new_work);
         }
         let solve = async {
-            self.download_guards.wait_for_all().await;
+            self.steps.download_guards.wait_for_all().await;
             let load_work = self.client.profile.run_blocking(|it| it.read(|it| it.load_work()));
             let (stored_work, count) = load_work.await?;
             new_work.solve_missing(stored_work, &terms.terms, &terms.slot_keys, count).await;
@@ -379,25 +347,6 @@ impl UploadCall<'_> {
         };
         timeout_at(end, solve).await.unwrap_or(Ok(()))?;
         Ok(new_work)
-    }
-
-    /// Leaves the time for the upload, whatever the downloads do.
-    async fn wait_for_downloads(&self, operation: &Operation) {
-        let spare_time =
-            (self.deadline - Instant::now()).saturating_sub(get_reserved_time(operation));
-        let (guards, max_wait) = (self.download_guards, spare_time / 2);
-        let _ = match has_slow_link(operation) {
-            true => timeout(MAX_SLOW_DOWNLOAD_WAIT.min(max_wait), guards.wait_for_all()).await,
-            false => timeout(MAX_DOWNLOAD_WAIT.min(max_wait), guards.read.closed()).await,
-        };
-    }
-
-    /// Returns the time of that step.
-    async fn wait_for_next_step(&self) -> Instant {
-        let step_count = self.origin.elapsed().div_duration_f64(STEP_INTERVAL) as u32 + 1;
-        let time = self.origin + STEP_INTERVAL * step_count;
-        sleep_until(time).await;
-        time
     }
 
     fn close_connection(&self, operation: Operation) {

@@ -116,7 +116,7 @@ impl Evidence {
                 Entry::Sample(entry) if entry.process == ProcessKind::Server => {
                     evidence.samples.entry(entry.index).or_default().push(Line { number, entry });
                 }
-                Entry::Sample(_) => {}
+                Entry::Sample(_) | Entry::Upload(_) => {}
                 Entry::Batch(entry) => evidence.batches.push(Line { number, entry }),
                 Entry::Log(mut entry) => {
                     leaves.extend(entry.leaves.take().map(|leaves| (entry.log, leaves.0)));

@@ -100,6 +100,9 @@ pub struct Variant {
     /// List no reporter as a desk [default: the 300 busiest]
     #[arg(long)]
     no_desks: bool,
+    /// The phones of a storm only fetch [default: each also makes the upload of a sync]
+    #[arg(long)]
+    no_uploads: bool,
     /// The length of the backlog, for which a storm's phones were offline [default: 1, or 168]
     #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u64).range(1..=720))]
     offline_hours: Option<u64>,
@@ -279,7 +282,7 @@ impl Generator {
         (full_count * self.scale * factor).round() as usize
     }
 
-    /// Adds one fetch of the backlog for each phone. `draw_fetch` returns its time in seconds, and
+    /// Adds one sync of the backlog for each phone. `draw_fetch` returns its time in seconds, and
     /// whether it runs in the background.
     fn add_phones(
         &mut self,
@@ -294,10 +297,11 @@ impl Generator {
         // The desks are the first users, and have no phones.
         let (desk_count, offline_s) = (header.desks.len(), header.history_s);
         let user_count = header.users as usize - desk_count;
+        let has_upload = !self.variant.no_uploads;
         for user in rand::seq::index::sample(&mut self.rng, user_count, phone_count) {
             let address = format_user_address((desk_count + user) as u64);
             let (at_s, is_background) = draw_fetch(&mut self.rng);
-            let operation = Operation::Fetch { address, offline_s, is_background };
+            let operation = Operation::Fetch { address, offline_s, is_background, has_upload };
             self.trace.events.push(Event { at_ms: (at_s * 1e3) as u64, operation });
         }
     }
@@ -307,7 +311,12 @@ impl Generator {
             let address = format_user_address(self.rng.random_range(0..self.trace.header.users));
             self.push(
                 0..duration_s,
-                Operation::Fetch { address, offline_s: PEAK_S, is_background: false },
+                Operation::Fetch {
+                    address,
+                    offline_s: PEAK_S,
+                    is_background: false,
+                    has_upload: false,
+                },
             );
         }
         self.add_sends(0..duration_s, SEND_RATE);

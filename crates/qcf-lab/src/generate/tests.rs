@@ -48,6 +48,19 @@ fn storm_scales_load_but_not_duration_or_faults() {
 }
 
 #[test]
+fn every_phone_of_a_storm_uploads_unless_no_uploads_is_set() {
+    use Profile::*;
+    let is_upload = |op: &Operation| matches!(op, Operation::Fetch { has_upload: true, .. });
+    let storms =
+        [Storm, StormByzantine, StormCold, OutageStorm, Slots, HotSpot, Shutdown, Eviction];
+    for (profile, expected) in storms.map(|it| (it, 300)).into_iter().chain([(Alert, 1000)]) {
+        assert_eq!(count_events(&generate_trace(profile, 0.001, 1, 4), is_upload), expected);
+        let variant = Variant { no_uploads: true, ..Variant::default() };
+        assert_eq!(count_events(&generate_variant(profile, 0.001, 1, 4, variant), is_upload), 0);
+    }
+}
+
+#[test]
 fn outage_storm_restarts_28_servers_when_its_phones_begin_to_reconnect() {
     let trace = generate_trace(Profile::OutageStorm, 0.1, 1, 40);
     assert_eq!(trace.header, generate_trace(Profile::Storm, 0.1, 1, 40).header);

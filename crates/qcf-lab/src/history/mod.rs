@@ -27,8 +27,8 @@ use crate::trace;
 
 /// Version 2 adds the `votes` and `invalid_block` lines, and the samples' `disk_bytes`. Version 3
 /// adds the `phone` lines. In version 4 the servers mix, and it adds the `batch` lines. In
-/// version 5 their entries have a salt.
-pub const HISTORY_VERSION: u32 = 5;
+/// version 5 their entries have a salt. Version 6 adds the `upload` lines.
+pub const HISTORY_VERSION: u32 = 6;
 const FIRST_SERVER_MIXING_VERSION: u32 = 4;
 /// In lines.
 const PARSE_BATCH_SIZE: usize = 8192;
@@ -47,6 +47,7 @@ pub enum Entry {
     Send(SendEntry),
     Fetch(FetchEntry),
     Phone(PhoneEntry),
+    Upload(UploadEntry),
     Register(RegisterEntry),
     Shard(ShardEntry),
     Fault(FaultEntry),

@@ -159,6 +159,28 @@ pub enum FetchOutcome {
     Failed,
 }
 
+/// The terms and the padded upload of a sync. `call` spans their connection, and is due with the fetch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadEntry {
+    #[serde(flatten)]
+    pub call: Call,
+    pub outcome: UploadOutcome,
+    /// When the terms were verified. `None` if no server gave any.
+    pub terms_us: Option<i64>,
+    /// Whether the terms offered a slot that a note could have taken.
+    pub has_slot: bool,
+    pub bytes_received: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UploadOutcome {
+    Settled,
+    Unsettled,
+    /// No server gave the terms, or the one that did gave no answer.
+    Failed,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchedRange {
     pub log: LogId,

@@ -128,7 +128,7 @@ impl Deployment {
     pub fn run_on_phone(&self, phone: &Phone, command: &str, profile: &Path) -> Result<Execution> {
         let command =
             build_client_command(&self.qcf, &[command], &self.get_network_file(), profile);
-        self.backbone.run_inside(|| phone.run_command(command))
+        self.backbone.run_inside(|| phone.run_command(command, |_| Ok(())))
     }
 
     /// Returns two addresses of each of `mailbox_count` mailboxes.

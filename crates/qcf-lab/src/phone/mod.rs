@@ -8,6 +8,7 @@ pub mod idle;
 
 use std::{
     ffi::OsStr,
+    net::SocketAddr,
     path::Path,
     process::{Command, Output, Stdio},
     time::{Duration, Instant},
@@ -17,6 +18,7 @@ use anyhow::{Context, Result};
 use qcf::cluster::Program;
 use qcf_protocol::LogId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 pub use self::emulation::{Backbone, Phone};
 use crate::history::FetchOutcome;
@@ -65,6 +67,13 @@ pub struct HostLag {
     pub packet_delay_us: u64,
     /// Whether the host takes longer for a trial decryption than a phone should.
     pub is_cpu_slower: bool,
+}
+
+/// What a thread needs to share the link of a phone's process.
+pub struct ProcessContext {
+    pub proxy_address: Option<SocketAddr>,
+    /// Its sender is dropped when the process has exited.
+    pub exit: oneshot::Receiver<()>,
 }
 
 /// One process of a phone, from just before its start to its exit.

@@ -4,7 +4,7 @@ use std::{ops::Range, process::Command};
 
 use anyhow::{Result, bail};
 
-use super::{Execution, PhoneLink};
+use super::{Execution, PhoneLink, ProcessContext};
 
 pub enum Phone {}
 
@@ -19,7 +19,11 @@ impl Phone {
         self
     }
 
-    pub fn run_command(&self, _: Command) -> Result<Execution> {
+    pub fn run_command(
+        &self,
+        _: Command,
+        _: impl FnOnce(ProcessContext) -> Result<()> + Send,
+    ) -> Result<Execution> {
         match *self {}
     }
 }

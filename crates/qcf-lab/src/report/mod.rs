@@ -9,6 +9,7 @@ mod phones;
 mod ramp;
 mod resources;
 mod text;
+mod uploads;
 mod views;
 mod warnings;
 
@@ -29,6 +30,7 @@ use self::{
     phones::{PhoneDownloads, summarize_downloads},
     ramp::{RampResult, summarize_ramp},
     resources::{Resources, Restart, get_timeout_factor, measure_restart, summarize_samples},
+    uploads::UploadOutcomes,
     views::{View, list_initial_exclusions, list_views},
     warnings::list_warnings,
 };
@@ -37,7 +39,7 @@ use crate::{
     history::{
         Call, CommitEntry, CrashEntry, Entry, FaultEntry, FetchEntry, FetchOutcome, PhoneEntry,
         ProcessKind, Run, SampleEntry, SendEntry, SendOutcome, ServerEntry, ShardEntry,
-        read_history,
+        UploadEntry, UploadOutcome, read_history,
     },
     statistics::{compute_ratio, get_percentile},
     trace::{Action, Header, Mode},
@@ -81,6 +83,7 @@ pub struct Report {
     pub send_calls: Percentiles,
     pub fetch_calls: Percentiles,
     pub outcomes: Outcomes,
+    pub upload_outcomes: UploadOutcomes,
     pub setting: Setting,
     pub generator: Generator,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -109,6 +112,8 @@ pub struct ByOperation<T> {
     pub fetch: T,
     pub inbox: T,
     pub phone: T,
+    pub terms: T,
+    pub upload: T,
     pub register: T,
 }
 
@@ -178,6 +183,7 @@ struct Accumulator {
     fetch_bytes: Vec<i64>,
     fetch_excess_bytes: Vec<i64>,
     outcomes: Outcomes,
+    upload_outcomes: UploadOutcomes,
     shards: Vec<ShardEntry>,
     crashes: Vec<CrashEntry>,
     faults: Vec<FaultEntry>,
@@ -208,6 +214,8 @@ impl<T> ByOperation<T> {
             fetch: convert(&self.fetch),
             inbox: convert(&self.inbox),
             phone: convert(&self.phone),
+            terms: convert(&self.terms),
+            upload: convert(&self.upload),
             register: convert(&self.register),
         }
     }
@@ -219,6 +227,7 @@ impl Accumulator {
             Entry::Send(send) if !send.call.is_setup => self.add_send(send),
             Entry::Fetch(fetch) if !fetch.call.is_setup => self.add_fetch(fetch),
             Entry::Phone(phone) => self.add_phone(phone),
+            Entry::Upload(upload) => self.add_upload(upload),
             Entry::Register(register) if !register.call.is_setup => {
                 let span = self.add_call(&register.call, register.credential.is_some());
                 self.spans.register.push(span);
@@ -241,6 +250,11 @@ impl Accumulator {
     fn add_call(&mut self, call: &Call, is_success: bool) -> Span {
         let start_us = call.scheduled_us;
         self.start_delays.push(Span { start_us, end_us: call.start_us, is_success: true });
+        self.add_errors(call);
+        Span { start_us, end_us: call.end_us, is_success }
+    }
+
+    fn add_errors(&mut self, call: &Call) {
         self.outcomes.invalid_answers += call.invalid_answers.len();
         if let Some(error) = &call.error {
             let errors = &mut self.outcomes.errors;
@@ -249,7 +263,6 @@ impl Accumulator {
                 .entry(if has_capacity { error.clone() } else { "another error".into() })
                 .or_default() += 1;
         }
-        Span { start_us, end_us: call.end_us, is_success }
     }
 
     fn add_send(&mut self, send: &SendEntry) {
@@ -303,6 +316,21 @@ impl Accumulator {
         self.outcomes.stale_fetches += usize::from(phone.outcome == FetchOutcome::Stale);
         self.outcomes.decrypted_messages += phone.messages.len();
         self.phones.push(phone.clone());
+    }
+
+    /// It has no start delay, since it starts when its fetch has connected.
+    fn add_upload(&mut self, upload: &UploadEntry) {
+        let UploadEntry { call, outcome, terms_us, .. } = upload;
+        self.add_errors(call);
+        let (start_us, end_us) = (call.scheduled_us, call.end_us);
+        self.spans.upload.push(Span {
+            start_us,
+            end_us,
+            is_success: *outcome != UploadOutcome::Failed,
+        });
+        let end_us = terms_us.unwrap_or(end_us);
+        self.spans.terms.push(Span { start_us, end_us, is_success: terms_us.is_some() });
+        self.upload_outcomes.add_upload(upload);
     }
 
     fn finish(mut self, run: Run, verdicts: Verdicts) -> Result<Report> {
@@ -374,6 +402,7 @@ impl Accumulator {
             send_calls: compute_percentiles(self.send_calls),
             fetch_calls: compute_percentiles(self.fetch_calls),
             outcomes: self.outcomes,
+            upload_outcomes: self.upload_outcomes,
             crashes: self.crashes,
             faults: self.faults,
             setting: Setting {

@@ -23,7 +23,7 @@ impl Report {
         parts.join("; ")
     }
 
-    fn list_latencies(&self) -> [(&str, &Summary); 8] {
+    fn list_latencies(&self) -> [(&str, &Summary); 10] {
         let latency = &self.latency;
         [
             ("accept", &latency.accept),
@@ -33,6 +33,8 @@ impl Report {
             ("fetch", &latency.fetch),
             ("inbox", &latency.inbox),
             ("phone", &latency.phone),
+            ("terms", &latency.terms),
+            ("upload", &latency.upload),
             ("register", &latency.register),
         ]
     }
@@ -58,6 +60,9 @@ impl Report {
             results.push(format!(
                 "reference phones: {records} bytes of records, {link} on the link, floor {floor} ms"
             ));
+        }
+        if self.latency.upload.count > 0 {
+            results.push(self.upload_outcomes.to_string());
         }
         if self.background_fetch.count > 0 {
             let [p50, p99] =

@@ -98,6 +98,46 @@ fn reference_phones_read_a_direct_backlog_over_their_link() {
 }
 
 #[test]
+fn simulated_and_reference_phones_upload_beside_their_fetch() {
+    let lab = Lab::create();
+    let mut events: Vec<_> = (1..=6).map(|user| create_fetch(user * 100, user, 100)).collect();
+    events.iter_mut().for_each(|event| event["has_upload"] = true.into());
+    events[5]["is_background"] = true.into();
+    let header = json!({"nodes": 4, "users": 10, "reference_phones": {"count": 2}});
+    lab.write_trace("uploads", header, events);
+    let replayed = lab.replay("uploads", "");
+
+    // Without root, the replay simulates every phone.
+    let phone_count = Phone::create(Default::default()).map_or(0, |_| 2);
+    expect_no_failure(
+        &replayed,
+        &[("phone", phone_count), ("fetch", 6 - phone_count), ("terms", 6), ("upload", 6)],
+    );
+    assert_eq!(replayed.report["upload_outcomes"]["settled_count"], 6);
+    let find_upload = |address: &str| {
+        let upload = replayed.entries.iter().find_map(|entry| match entry {
+            Entry::Upload(upload) if upload.call.address == address => Some(upload),
+            _ => None,
+        });
+        upload.unwrap()
+    };
+    for entry in &replayed.entries {
+        let call = match entry {
+            Entry::Fetch(fetch) if !fetch.call.is_setup => &fetch.call,
+            Entry::Phone(phone) => &phone.call,
+            _ => continue,
+        };
+        // The pause for a commit, the release and the hold are no part of the wait for the inbox.
+        let upload = find_upload(&call.address);
+        assert!(upload.call.end_us - call.end_us > 4_750_000, "{upload:?}, {call:?}");
+        assert!(upload.bytes_received > 13_312, "{upload:?}");
+        if let Entry::Phone(phone) = entry {
+            assert!(phone.link_bytes > upload.bytes_received + 2432, "{phone:?}");
+        }
+    }
+}
+
+#[test]
 fn slots_of_5_s_cross_the_end_of_a_period_without_a_server() {
     let lab = Lab::create();
     let mut events: Vec<_> =

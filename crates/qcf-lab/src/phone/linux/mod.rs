@@ -19,7 +19,7 @@ use self::{
     nat::Nat,
     proxy::Proxy,
 };
-use super::{Execution, PhoneLink};
+use super::{Execution, PhoneLink, ProcessContext};
 
 const BACKBONE_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// From the range that RFC 2544 reserves for benchmarks.
@@ -60,9 +60,13 @@ impl Phone {
         Self { is_throttled: false, ..self }
     }
 
-    /// Runs the client `command`, and blocks until it has exited. The link ends in the network
-    /// namespace of the calling thread.
-    pub fn run_command(&self, mut command: Command) -> Result<Execution> {
+    /// Runs the client `command`, and `concurrent_task` on a thread that shares its link. It blocks until
+    /// both have ended. The link ends in the network namespace of the calling thread.
+    pub fn run_command(
+        &self,
+        mut command: Command,
+        concurrent_task: impl FnOnce(ProcessContext) -> Result<()> + Send,
+    ) -> Result<Execution> {
         let settings = LinkSettings::from(self.link);
         let (stop_sender, stop) = mpsc::channel();
         std::thread::scope(|scope| {
@@ -76,7 +80,15 @@ impl Phone {
                 if let Some(proxy) = &proxy {
                     command.args(["--socks5", &proxy.address.to_string()]);
                 }
-                cpu::run_process(command, self.is_throttled)
+                let (exit_guard, exit) = tokio::sync::oneshot::channel();
+                let proxy_address = proxy.as_ref().map(|proxy| proxy.address);
+                std::thread::scope(|scope| {
+                    let task =
+                        scope.spawn(|| concurrent_task(ProcessContext { proxy_address, exit }));
+                    let execution = cpu::run_process(command, self.is_throttled);
+                    drop(exit_guard);
+                    join_thread(task).and(execution)
+                })
             });
             std::thread::sleep(CLOSE_DURATION + 2 * settings.one_way_delay);
             drop(stop_sender);

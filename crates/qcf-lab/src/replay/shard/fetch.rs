@@ -11,8 +11,12 @@ use qcf_client::{
     core::{FetchEvent, FetchPlan, Fetched, Freshness},
 };
 use qcf_protocol::{Digest, FreshnessProof, LogId, VerifiedPage};
+use tokio::sync::oneshot;
 
-use super::{PendingCredential, Shard, workload::Task};
+use super::{
+    PendingCredential, Shard,
+    workload::{FetchTask, Task},
+};
 use crate::history::{
     DecryptedMessage, Encoded, Entry, FetchEntry, FetchOutcome, FetchedRange, Inbox, digest_leaves,
     digest_note,
@@ -27,8 +31,7 @@ impl Shard {
     pub(super) async fn run_fetch(
         self: Arc<Self>,
         mut task: Task,
-        since_us: i64,
-        is_background: bool,
+        FetchTask { since_us, is_background, has_upload }: FetchTask,
         credential: Option<PendingCredential>,
     ) {
         let mut permit = self.fetch_permits.acquire().await;
@@ -42,7 +45,6 @@ impl Shard {
             permit = self.fetch_permits.acquire().await;
             (call, operation) = (self.start_call(&task), self.fetch_core.start_operation());
         }
-        let _permit = permit;
         let mut entry = FetchEntry {
             call,
             deferred_us,
@@ -81,7 +83,17 @@ impl Shard {
                 drop(page_sender.send(page));
             }
         };
-        let result = operation.fetch(&plan, receive_page).await;
+        let mut upload = None;
+        let result = async {
+            let (_download_guard, download_end) = oneshot::channel();
+            if has_upload {
+                // A sync dials for its upload once its read has connected, and otherwise makes none.
+                operation.connect_for_terms().await?;
+                upload = Some(tokio::spawn(self.clone().run_upload(task, download_end)));
+            }
+            operation.fetch(&plan, receive_page).await
+        };
+        let result = result.await;
         self.end_call(&mut entry.call, &operation);
         drop(page_sender);
         entry.bytes_received = operation.get_traffic().bytes_received;
@@ -95,6 +107,10 @@ impl Shard {
             entry.inbox = Some(join_blocking(decryption).await);
         }
         self.writer.write_entry(&Entry::Fetch(entry));
+        drop((operation, permit));
+        if let Some(upload) = upload {
+            upload.await.expect("the upload of a simulated phone has panicked");
+        }
     }
 
     /// Runs on its own threads, like a phone that has just woken up.

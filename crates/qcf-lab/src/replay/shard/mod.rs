@@ -9,6 +9,7 @@ mod preload;
 mod ramp;
 mod register;
 mod send;
+mod upload;
 mod workload;
 
 use std::{
@@ -37,7 +38,7 @@ use self::{
     positions::Positions,
     preload::Preloader,
     ramp::RampGovernor,
-    workload::{Task, TaskKind, Workload},
+    workload::{FetchTask, Task, TaskKind, Workload},
 };
 use super::{
     Host, Job,
@@ -51,7 +52,7 @@ use crate::{
     send::{PendingSend, Sender},
 };
 
-/// Under overload a fetch dials a second relay.
+/// Under overload a fetch dials a second relay, and so does an upload, which takes a permit of its own.
 const DESCRIPTORS_PER_FETCH: usize = 2;
 
 /// What the operations of one trace share.
@@ -222,19 +223,14 @@ impl Shard {
                         running.spawn(self.clone().run_send(task.clone(), body_size));
                     }
                 }
-                TaskKind::Fetch { is_background: false, .. }
+                TaskKind::Fetch(FetchTask { is_background: false, has_upload, .. })
                     if let Some(phone) = reference_phones.remove(&task.address) =>
                 {
-                    running_phones.spawn(self.clone().run_phone(task, phone));
+                    running_phones.spawn(self.clone().run_phone(task, phone, has_upload));
                 }
-                TaskKind::Fetch { since_us, is_background } => {
+                TaskKind::Fetch(fetch) => {
                     let credential = phones.get(&task.address).cloned();
-                    running.spawn(self.clone().run_fetch(
-                        task,
-                        since_us,
-                        is_background,
-                        credential,
-                    ));
+                    running.spawn(self.clone().run_fetch(task, fetch, credential));
                 }
                 TaskKind::Register => {
                     let (address, previous) = (task.address.clone(), phones.remove(&task.address));

@@ -16,6 +16,7 @@ use crate::{
 /// A registered phone whose process has yet to start.
 pub struct ReferencePhone {
     phone: Phone,
+    link: PhoneLink,
     fetch_command: Command,
     /// The phones of a shard share it.
     network_file: PathBuf,
@@ -50,7 +51,7 @@ pub fn prepare_phones(
         let network_file = network_file.clone();
         phones.insert(
             credential.address.clone(),
-            ReferencePhone { phone, fetch_command, network_file },
+            ReferencePhone { phone, link, fetch_command, network_file },
         );
     }
     Ok(phones)
@@ -71,10 +72,16 @@ impl Shard {
     pub(super) async fn run_phone(
         self: Arc<Self>,
         task: Task,
-        phone: ReferencePhone,
+        ReferencePhone { phone, link, fetch_command, .. }: ReferencePhone,
+        has_upload: bool,
     ) -> Result<()> {
         let (call, outcome) = (self.start_call(&task), FetchOutcome::Failed);
-        let execution = run_blocking(move || phone.phone.run_command(phone.fetch_command)).await?;
+        let shard = self.clone();
+        let upload = move |process| match has_upload {
+            true => shard.run_phone_upload(&task, link, process),
+            false => Ok(()),
+        };
+        let execution = run_blocking(move || phone.run_command(fetch_command, upload)).await?;
         let (link_bytes, host_lag) = (execution.link_bytes, execution.host_lag);
         let mut entry = PhoneEntry {
             call,

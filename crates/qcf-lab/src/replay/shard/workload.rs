@@ -47,8 +47,15 @@ pub struct Task {
 #[derive(Clone, Copy)]
 pub enum TaskKind {
     Send { body_size: usize },
-    Fetch { since_us: i64, is_background: bool },
+    Fetch(FetchTask),
     Register,
+}
+
+#[derive(Clone, Copy)]
+pub struct FetchTask {
+    pub since_us: i64,
+    pub is_background: bool,
+    pub has_upload: bool,
 }
 
 #[derive(Clone)]
@@ -95,15 +102,9 @@ impl Workload {
                     (to, TaskKind::Send { body_size: *body_bytes })
                 }
                 Operation::Register { address } => (address, TaskKind::Register),
-                Operation::Fetch { address, offline_s, is_background } => {
-                    let offline_us = convert_ms_to_us(offline_s.saturating_mul(1000));
-                    (
-                        address,
-                        TaskKind::Fetch {
-                            since_us: at_us - offline_us,
-                            is_background: *is_background,
-                        },
-                    )
+                &Operation::Fetch { ref address, offline_s, is_background, has_upload } => {
+                    let since_us = at_us - convert_ms_to_us(offline_s.saturating_mul(1000));
+                    (address, TaskKind::Fetch(FetchTask { since_us, is_background, has_upload }))
                 }
                 Operation::Fault(_) | Operation::MixFault {} => continue,
             };
@@ -112,7 +113,7 @@ impl Workload {
             match kind {
                 TaskKind::Register => drop(registered.insert(text)),
                 // An address that registers before it fetches gets its keys within the trace.
-                TaskKind::Fetch { .. } if !registered.contains(text) => {
+                TaskKind::Fetch(_) if !registered.contains(text) => {
                     phones.entry(address.clone()).or_insert((tasks.len(), rank));
                 }
                 _ => {}
@@ -125,7 +126,10 @@ impl Workload {
         sample.sort_unstable_by_key(|(_, (_, rank))| *rank);
         // A reference phone runs `qcf fetch`, for which a person waits.
         let is_foreground = |task_index: usize| {
-            matches!(tasks[task_index].1.kind, TaskKind::Fetch { is_background: false, .. })
+            matches!(
+                tasks[task_index].1.kind,
+                TaskKind::Fetch(FetchTask { is_background: false, .. })
+            )
         };
         let requested_count = trace.header.reference_phones.unwrap_or_default().count;
         let references = sample.extract_if(.., |(_, (task_index, _))| is_foreground(*task_index));
