@@ -1,6 +1,9 @@
 //! What the rest of the process sees of the replica.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use qcf_ceremony::RosterKeys;
 use qcf_consensus::leaders::Penalties;
@@ -41,6 +44,8 @@ pub struct Tip {
     /// This server's index and keys in the latest roster, if it has them.
     pub membership: Option<(ServerIndex, Arc<RosterKeys>)>,
     pub(crate) ledger: Arc<Ledger>,
+    /// The cache of `get_upload_slots`.
+    pub(super) upload_slots: OnceLock<Vec<u64>>,
 }
 
 /// Every method works on any runtime. The futures wait without a timeout; drop them to give up.

@@ -262,6 +262,7 @@ impl<E: Runtime> Replica<E> {
                 checkpoint,
                 membership: self.epoch.get_membership(),
                 ledger,
+                upload_slots: Default::default(),
             }),
             index_update: self.chain.take_index_update(),
             blocks,

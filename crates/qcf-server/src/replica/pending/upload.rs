@@ -69,17 +69,12 @@ impl ReplicaHandle {
         answer
     }
 
-    pub(super) fn create_upload_offer(&self, tip: &Tip) -> UploadOffer {
-        let mut slots = tip.network.get_open_slots(tip.ledger.time_ms);
-        let end = slots.end;
-        let start = slots.find(|&slot| tip.takes_largest_submission(slot)).unwrap_or(end);
-        let end = slots.find(|&slot| !tip.takes_largest_submission(slot)).unwrap_or(end);
-        UploadOffer {
-            clock_ms: to_ms(self.clock_origin.elapsed()),
-            slots: start..end,
-            is_backlog_full: start == end
-                && tip.ledger.get_mixing().is_some_and(|it| it.is_backlog_full(&tip.network)),
-        }
+    pub(in crate::replica) fn create_upload_offer(&self, tip: &Tip) -> UploadOffer {
+        let mut runs = tip.get_upload_slots().chunk_by(|slot, next| slot + 1 == *next);
+        let slots = runs.next().map_or(0..0, |run| run[0]..run[0] + run.len() as u64);
+        let is_backlog_full = slots.is_empty()
+            && tip.ledger.get_mixing().is_some_and(|it| it.is_backlog_full(&tip.network));
+        UploadOffer { clock_ms: to_ms(self.clock_origin.elapsed()), slots, is_backlog_full }
     }
 
     fn find_release_time(&self, upload: &PaddedUpload) -> Option<Instant> {
@@ -124,7 +119,15 @@ impl Tip {
         let mut slots = upload.slots.clone().take(MAX_SUBMISSION_ENVELOPE_COUNT);
         self.network.get_config().epoch == upload.epoch
             && self.is_in_latest_epoch()
-            && slots.all(|slot| self.takes_largest_submission(slot))
+            && slots.all(|slot| self.get_upload_slots().binary_search(&slot).is_ok())
+    }
+
+    /// Returns the slots that take the largest submission, in order. All syncs share one check of each.
+    fn get_upload_slots(&self) -> &[u64] {
+        self.upload_slots.get_or_init(|| {
+            let open_slots = self.network.get_open_slots(self.ledger.time_ms);
+            open_slots.filter(|&slot| self.takes_largest_submission(slot)).collect()
+        })
     }
 
     /// Applies the rules to envelopes without proofs, so that padding meets every limit that a note does.

@@ -228,6 +228,7 @@ mod tests {
             checkpoint: fixture.test.certify(executed.block.header.clone()),
             membership: None,
             ledger: executed.ledger.clone(),
+            upload_slots: Default::default(),
         };
         let proof = Tree::new(vec![hash_leaf(&[])]).prove_leaf(0);
         let _ =

@@ -160,6 +160,7 @@ mod tests {
                     checkpoint: fixture.test.certify(executed.block.header.clone()),
                     membership: None,
                     ledger: executed.ledger.clone(),
+                    upload_slots: Default::default(),
                 });
                 let (blocks, unsaved_blocks) = (vec![executed], vec![Arc::new(large_block)]);
                 let (nonce_proofs, index_update) = Default::default();

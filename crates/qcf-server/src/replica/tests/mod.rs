@@ -4,6 +4,7 @@
 mod admission;
 mod message_costs;
 mod mixing;
+mod uploads;
 
 use std::{
     sync::Arc,
