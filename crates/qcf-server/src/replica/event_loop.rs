@@ -13,7 +13,7 @@ use qcf_consensus::{EngineEvent, Inbound, Runtime};
 use super::{
     Completion, Replica,
     handle::Command,
-    pending::{pending_pool::ChainView, upload::EnvelopeQueueState},
+    pending::{pending_pool::ChainView, upload_batch::EnvelopeQueueState},
     read_time,
     storage::disk::{is_disk_full, spawn_blocking_task},
     time::RoundTrips,
@@ -153,7 +153,7 @@ impl<E: Runtime> Replica<E> {
         Ok(())
     }
 
-    fn handle_command(&mut self, command: Command) -> anyhow::Result<()> {
+    pub(super) fn handle_command(&mut self, command: Command) -> anyhow::Result<()> {
         match command {
             Command::Submit(candidate, reply) => {
                 let view = ChainView { epoch: &self.epoch, chain: &self.chain, time: &self.time };

@@ -28,7 +28,11 @@ use super::{
     freshness::attester::AttestationReply,
     growth::GrowthMonitor,
     mixing::BlobStore,
-    pending::{mempool::OutcomeReply, nonces::NonceReply, upload::EnvelopeQueueState},
+    pending::{
+        mempool::OutcomeReply,
+        nonces::NonceReply,
+        upload_batch::{EnvelopeQueueState, UploadBatches},
+    },
     status::StatusTimer,
     storage::disk::{omit_damaged, read_page},
     watch,
@@ -66,6 +70,7 @@ pub struct ReplicaHandle {
     pub(super) round_trip: Duration,
     /// The zero of the clock by which uploads are scheduled.
     pub(super) clock_origin: Instant,
+    pub(super) upload_batches: Arc<UploadBatches>,
 }
 
 pub(super) enum Command {

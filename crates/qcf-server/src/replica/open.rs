@@ -130,6 +130,7 @@ impl<E: Runtime> Replica<E> {
                 storage_errors,
                 round_trip: timeouts.round_trip,
                 clock_origin: tokio::time::Instant::now(),
+                upload_batches: Arc::default(),
             },
             commands: Some(commands),
             tasks: FuturesUnordered::new(),

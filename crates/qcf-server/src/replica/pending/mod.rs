@@ -8,4 +8,5 @@ pub(super) mod nonces;
 pub(super) mod pending_pool;
 pub(super) mod revocations;
 mod submit;
-pub mod upload;
+mod upload;
+pub(super) mod upload_batch;

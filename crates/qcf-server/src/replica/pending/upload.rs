@@ -6,65 +6,43 @@
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use qcf_protocol::{
-    Nonce, Rejection,
-    mixing::{
-        Envelope, EnvelopeSubmission, MAX_RELEASE_DELAY_MS, MAX_SUBMISSION_ENVELOPE_COUNT,
-        MAX_UPLOAD_HOLD_MS, PaddedUpload, Transaction, UploadAnswer, UploadOffer,
-    },
+use qcf_protocol::mixing::{
+    Envelope, EnvelopeSubmission, MAX_RELEASE_DELAY_MS, MAX_SUBMISSION_ENVELOPE_COUNT,
+    MAX_UPLOAD_HOLD_MS, PaddedUpload, Transaction, UploadAnswer, UploadOffer,
 };
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep, sleep_until, timeout_at},
-};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::mempool::{Mempool, QueueKind, TransactionKind};
-use crate::replica::{ReplicaHandle, Tip, handle::Command, time::to_ms};
-
-/// The submissions of this server's clients that wait for a block, at one instant of the event loop.
-pub struct EnvelopeQueueState {
-    now_ms: u64,
-    committed_height: u64,
-    oldest_arrival_ms: Option<u64>,
-    has_capacity: bool,
-}
-
-impl EnvelopeQueueState {
-    pub fn new(mempool: &Mempool, committed_height: u64, now_ms: u64) -> Self {
-        let submissions =
-            mempool.list_own_entries(0).filter(|it| it.candidate.payload.has_envelopes());
-        let oldest_arrival_ms = submissions.map(|entry| entry.arrival_ms).min();
-        let has_capacity =
-            mempool.has_capacity(None, QueueKind::Transaction(TransactionKind::Envelopes));
-        Self { now_ms, committed_height, oldest_arrival_ms, has_capacity }
-    }
-}
+use super::upload_batch::BatchMember;
+use crate::replica::{ReplicaHandle, Tip, time::to_ms};
 
 impl ReplicaHandle {
-    /// Forwards the submission of `upload` at its `release_ms`, and returns `hold_ms` later. If `release_ms` has
-    /// passed or either exceeds its limit, it returns at once without looking at the submission.
+    /// Forwards the submission of `upload` with the first batch from its `release_ms` on, and returns `hold_ms`
+    /// after `release_ms`. If that has passed or either exceeds its limit, it returns at once without looking at
+    /// the submission.
     pub async fn answer_upload(&self, mut upload: PaddedUpload) -> UploadAnswer {
         let mut answer = UploadAnswer::default();
         let Some(release_time) = self.find_release_time(&upload) else { return answer };
         let answer_time = release_time + Duration::from_millis(upload.hold_ms.into());
-        sleep_until(release_time).await;
+        let BatchMember { start, verdict, submission_guard } = self.join_batch(upload.release_ms);
+        sleep_until(start).await;
 
-        // It is queued before the proofs of the submission are verified.
-        let first_commit = self.commit_nonce(Nonce(rand::random()));
         let submission = upload.submission.take();
-        let submit = async {
-            let Some(submission) = submission else { return };
-            answer.acceptance = self.submit_envelopes(submission).await.ok();
-        };
         let settle = async {
             answer.is_settled = tokio::select! {
                 biased;
                 _ = self.wait_for_tip(|tip| !tip.takes_upload(&upload)) => false,
-                result = self.wait_for_queued_envelopes(first_commit) => result.is_ok(),
+                result = verdict => result.is_ok(),
             };
         };
-        // `submit` goes first, so that `settle` finds the submission in the queue.
-        let _ = timeout_at(answer_time, async { tokio::join!(biased; submit, settle) }).await;
+        let submit = async {
+            let Some(submission) = submission else { return };
+            answer.acceptance = self.submit_envelopes(submission).await.ok();
+        };
+        // The first poll of `settle` queues the batch's nonce before any proof is verified, and that of `submit`
+        // queues the submission before the guard is dropped.
+        let steps =
+            async { tokio::join!(biased; settle, submit, async { drop(submission_guard) }) };
+        let _ = timeout_at(answer_time, steps).await;
         sleep_until(answer_time).await;
         answer
     }
@@ -81,35 +59,6 @@ impl ReplicaHandle {
         let delay_ms = upload.release_ms.checked_sub(to_ms(self.clock_origin.elapsed()))?;
         (delay_ms <= u64::from(MAX_RELEASE_DELAY_MS) && upload.hold_ms <= MAX_UPLOAD_HOLD_MS)
             .then(|| self.clock_origin + Duration::from_millis(upload.release_ms))
-    }
-
-    /// Returns once two blocks in a row have taken a nonce of this server, the first being `first_commit`, and
-    /// the tip has every submission that its clients have queued by now. Honest leaders take those sooner than
-    /// the nonces. Leaders that omit one delay all uploads that wait here, whichever of them has held it.
-    async fn wait_for_queued_envelopes<T>(
-        &self,
-        first_commit: impl Future<Output = Result<T, Rejection>>,
-    ) -> Result<(), Rejection> {
-        let EnvelopeQueueState { now_ms: start_ms, has_capacity, .. } =
-            self.read_envelope_queue().await?;
-        has_capacity.then_some(()).ok_or(Rejection::Overloaded)?;
-        first_commit.await?;
-        self.send_command(Command::RepeatEnvelopes(start_ms))?;
-        self.commit_nonce(Nonce(rand::random())).await?;
-        loop {
-            let queue = self.read_envelope_queue().await?;
-            if queue.oldest_arrival_ms.is_none_or(|arrival_ms| arrival_ms > start_ms) {
-                let tip = self.wait_for_tip(|tip| tip.ledger.height >= queue.committed_height);
-                return tip.await.map(drop);
-            }
-            sleep(self.get_round_trip()).await;
-        }
-    }
-
-    async fn read_envelope_queue(&self) -> Result<EnvelopeQueueState, Rejection> {
-        let (reply, receiver) = oneshot::channel();
-        self.send_command(Command::ReadEnvelopeQueue(reply))?;
-        receiver.await.map_err(|_| Rejection::Overloaded)
     }
 }
 
