@@ -82,16 +82,17 @@ async fn only_the_first_copy_of_a_sealed_upload_reaches_the_handler() {
     }
 }
 
-/// Every upload is held for longer than the target of the backlog, so relays would shed sends for it.
+/// Every upload is held for longer than the target of the backlog, so relays would shed sends for it. A storm
+/// has ten times as many terms of syncs as sends.
 #[tokio::test]
 async fn waiting_uploads_are_no_backlog() {
-    let terms = MixingRequest::Terms(TermsRequest {
-        nonce: Nonce([0; 32]),
-        revocation_start: 0,
-        max_revocation_count: u32::MAX,
-    });
+    let create_terms = |max_revocation_count| {
+        let request =
+            TermsRequest { nonce: Nonce([0; 32]), revocation_start: 0, max_revocation_count };
+        Request::Mixing(Box::new(MixingRequest::Terms(request)))
+    };
     for (request, is_backlog) in
-        [(Request::Mixing(Box::new(terms)), true), (create_upload(None), false)]
+        [(create_terms(u32::MAX), true), (create_terms(0), false), (create_upload(None), false)]
     {
         let (handler, connection, gateway_key) = start_gateway().await;
         let seal = || gateway_key.seal_request(&request).unwrap().0.into();

@@ -99,16 +99,14 @@ impl Request {
     }
 
     /// Returns whether this is a step of a send: a fresh checkpoint without a mailbox, a record, or an
-    /// envelope with its terms.
+    /// envelope with its terms. No request of a sync is one: nearly all carry padding, which fills no block.
     pub fn is_send(&self) -> bool {
         match self {
             Self::Fresh(_, query) => query.0.is_empty(),
-            Self::Mixing(request) => {
-                matches!(
-                    **request,
-                    MixingRequest::Terms(_) | MixingRequest::Submit(_) | MixingRequest::Upload(_)
-                )
-            }
+            Self::Mixing(request) => match &**request {
+                MixingRequest::Terms(terms) => !terms.is_for_sync(),
+                request => matches!(request, MixingRequest::Submit(_)),
+            },
             request => matches!(request, Self::Submit(_)),
         }
     }

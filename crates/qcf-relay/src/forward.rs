@@ -125,6 +125,8 @@ impl Forwarder {
             return Ok(HttpResponse::from_status(StatusCode::OK));
         }
         self.wait_for_delay().await;
+        // The hold of an upload is no load, and would keep new operations out for seconds under a limit.
+        let _permits = (class.kind != RequestKind::Upload).then_some(permits);
         let response = session.send_request(sealed_request, Some(reservation)).await;
         self.wait_for_delay().await;
         Ok(HttpResponse { status: get_status(), body: response? })

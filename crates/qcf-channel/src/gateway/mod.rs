@@ -128,9 +128,7 @@ impl Dispatcher {
             return Response::Rejected(Rejection::Invalid);
         };
         drop(content);
-        // The answer to an upload is held on purpose. The terms before it show how long blocks take.
-        let _waiting =
-            (request.is_send() && !request.is_sync_upload()).then(|| self.sends.track_request());
+        let _waiting = request.is_send().then(|| self.sends.track_request());
         self.handler.handle(request).await
     }
 }

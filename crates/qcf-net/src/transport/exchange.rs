@@ -76,7 +76,11 @@ impl Exchange<'_> {
         gateway: &PublicKey,
         request: &Request,
     ) -> Result<Response, ErrorKind> {
-        let kind = if request.is_send() { RequestKind::Send } else { RequestKind::Other };
+        let kind = match request {
+            _ if request.is_send() => RequestKind::Send,
+            _ if request.is_sync_upload() => RequestKind::Upload,
+            _ => RequestKind::Other,
+        };
         for _ in 0..KEY_ATTEMPT_COUNT {
             let SealedRequest { path, body, opener } =
                 self.seal_request(gateway, request, kind).await?;

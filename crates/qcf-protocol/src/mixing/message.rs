@@ -68,6 +68,13 @@ pub struct TermsRequest {
     pub max_revocation_count: u32,
 }
 
+impl TermsRequest {
+    /// A direct send takes any number of revocations. A sync does not, with a note or without.
+    pub fn is_for_sync(&self) -> bool {
+        self.max_revocation_count != u32::MAX
+    }
+}
+
 /// What a sender needs to create an envelope. It is the same for every recipient.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SendTerms {

@@ -120,6 +120,8 @@ pub enum RequestKind {
     Stream,
     /// See [`Request::is_send`](crate::Request::is_send).
     Send,
+    /// The upload of a sync, whose response the server holds for seconds.
+    Upload,
     Other,
 }
 
@@ -198,6 +200,8 @@ impl RequestClass {
             (RequestKind::Stream, true) => "/stream?first",
             (RequestKind::Send, false) => "/request?send",
             (RequestKind::Send, true) => "/request?first&send",
+            (RequestKind::Upload, false) => "/request?upload",
+            (RequestKind::Upload, true) => "/request?first&upload",
             (RequestKind::Other, false) => REQUEST_PATH,
             (RequestKind::Other, true) => "/request?first",
         }
@@ -205,7 +209,8 @@ impl RequestClass {
 
     pub fn from_path(path: &str) -> Option<Self> {
         let is_first = path.contains("first");
-        let kinds = [RequestKind::Stream, RequestKind::Send, RequestKind::Other];
+        let kinds =
+            [RequestKind::Stream, RequestKind::Send, RequestKind::Upload, RequestKind::Other];
         kinds.map(|kind| Self { is_first, kind }).into_iter().find(|class| class.to_path() == path)
     }
 }

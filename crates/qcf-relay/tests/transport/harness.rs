@@ -41,7 +41,7 @@ use crate::node::Node;
 
 pub const SERVER_COUNT: usize = 4;
 pub const ROUND_TRIP: Duration = Duration::from_millis(100);
-/// The handler never answers this request.
+/// The handler never answers this request, or the upload of a sync.
 pub const WITHHELD_REQUEST: Request = Request::Transitions(u64::MAX);
 /// Nor does it answer a request with this nonce.
 pub const WITHHELD_NONCE: Nonce = Nonce([0; 32]);
@@ -214,6 +214,7 @@ impl Handler for Script {
         match request {
             request
                 if request == WITHHELD_REQUEST
+                    || request.is_sync_upload()
                     || matches!(request, Request::Fresh(WITHHELD_NONCE, _)) =>
             {
                 let _withheld = self.withheld.clone();

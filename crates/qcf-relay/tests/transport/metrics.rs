@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use qcf_net::transport::Pooling;
+use qcf_net::transport::{Pooling, Transport};
+use qcf_protocol::{Request, mixing::MixingRequest};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -10,7 +11,7 @@ use tokio::{
 
 use crate::{
     certificates::{AUTHORITY, prepare_cluster},
-    harness::{read_records, wait_until},
+    harness::{Cluster, WITHHELD_REQUEST, read_records, wait_until},
     node::Node,
 };
 
@@ -58,5 +59,27 @@ async fn metrics_follow_requests_and_servers_and_cover_the_example_alerts() {
         ALERT_RULES.split(|character: char| !character.is_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("qcf_")) {
         assert!(metrics.contains(&format!("\n{name} ")), "no metric {name} in\n{metrics}");
+    }
+}
+
+/// Admission control limits the requests in progress.
+#[tokio::test]
+async fn held_upload_is_no_request_in_progress() {
+    let (mut cluster, admin_port) = (Cluster::prepare(1), Node::reserve_port());
+    let address = admin_port.get_address();
+    cluster.relay_configs[0].admin_listen = Some(address);
+    cluster.start_all();
+    cluster.wait_for_complete_greeting().await;
+    let (transport, server) =
+        (cluster.create_transport(Pooling::PerOperation), cluster.get_server(0));
+    let call = async |request| transport.call(&server, &request, &cluster.create_context()).await;
+    let upload = Request::Mixing(Box::new(MixingRequest::Upload(Default::default())));
+    let read_metrics = async {
+        wait_until("both requests wait", async || cluster.script.get_withheld_count() == 2).await;
+        fetch_metrics(address).await
+    };
+    tokio::select! {
+        metrics = read_metrics => assert!(metrics.contains("\nqcf_relay_requests_in_progress 1\n"), "{metrics}"),
+        _ = async { tokio::join!(call(upload), call(WITHHELD_REQUEST)) } => panic!("the requests have ended"),
     }
 }
