@@ -12,7 +12,7 @@ use qcf_protocol::{
     mixing::{MixingRequest, MixingResponse},
 };
 
-use self::shedding::LoadShedder;
+use self::shedding::{LoadClass, LoadShedder};
 use crate::{
     Handler, ReplicaHandle,
     registration::{Context, Registrar, issue_probe_share},
@@ -49,8 +49,8 @@ impl Service {
         Self { replica, registrar, shedder: LoadShedder::default() }
     }
 
-    fn check_load(&self) -> Result<(), Rejection> {
-        self.shedder.admit_request(self.replica.get_status().loop_lag_ms)
+    fn check_load(&self, class: LoadClass) -> Result<(), Rejection> {
+        self.shedder.admit_request(class, self.replica.get_status().loop_lag_ms)
     }
 
     async fn answer_request(&self, request: Request) -> Result<Response, Rejection> {
@@ -111,9 +111,15 @@ impl Service {
     }
 
     async fn answer_sender(&self, request: MixingRequest) -> Result<MixingResponse, Rejection> {
-        // An upload follows the terms of the same server, and no other server could take it.
-        if let MixingRequest::Terms(_) | MixingRequest::Submit(_) = request {
-            self.check_load()?;
+        match &request {
+            MixingRequest::Terms(terms) if terms.is_for_sync() => {
+                self.check_load(LoadClass::Sync)?
+            }
+            MixingRequest::Terms(_) | MixingRequest::Submit(_) => {
+                self.check_load(LoadClass::Send)?
+            }
+            // An upload follows the terms of the same server, and no other server could take it.
+            _ => {}
         }
         Ok(match request {
             MixingRequest::Terms(request) => MixingResponse::Terms(

@@ -10,7 +10,7 @@ use qcf_protocol::{
     },
 };
 
-use super::Service;
+use super::{Service, shedding::LoadClass};
 use crate::{ReplicaHandle, Tip};
 
 /// How long a range waits for this server to reach the client's checkpoint, in round trips.
@@ -24,7 +24,7 @@ type Chunks = BoxStream<'static, Result<ReadChunk, Rejection>>;
 pub fn answer_read(service: Arc<Service>, request: ReadRequest) -> BoxStream<'static, ReadChunk> {
     let chunks = stream::once(async move {
         let tip = service.replica.get_serving_tip()?;
-        service.check_load()?;
+        service.check_load(LoadClass::Read)?;
         match request {
             ReadRequest::Mailbox(request) => answer_mailbox(service, &tip, request),
             ReadRequest::Range(range) if range.is_valid() => {
