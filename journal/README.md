@@ -127,6 +127,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [which-mailboxes](decisions/which-mailboxes.md) | Which mailboxes a fetch reads | Current, and extended by [one-sync-shape](decisions/one-sync-shape.md) |
 | [one-sync-shape](decisions/one-sync-shape.md) | One shape for a sync | Current, but its answer and hold are superseded by [scheduled-upload](decisions/scheduled-upload.md) |
 | [scheduled-upload](decisions/scheduled-upload.md) | An upload that names its own times | Current |
+| [upload-costs](decisions/upload-costs.md) | What the uploads of a storm cost servers and relays | Current |
 | [spool-bound](decisions/spool-bound.md) | Bounding the spool without showing what decrypts | Current, but its spooling of every page is superseded by [fetch-pipeline](decisions/fetch-pipeline.md) |
 
 ### Sending

@@ -59,7 +59,7 @@ So it stayed open until a run had a server that lost half of its time.
 On one machine that its host did not starve, `storm --scale 0.1` then had no violation in three runs of be67664a.
 
 The quota first counted 32 submissions. A review by a model computed that 13 liars could then add 2,080 paid envelopes to an honest leader's block, for 1 s of each voter's CPU time. Counting envelopes leaves them 468 at most.
-The same review noted that clients can use up the reserve of 50 requests a second, and that padding needs no work. Neither was tested.
+The same review noted that clients can use up the reserve of 50 requests a second, and that padding needs no work, which became [shed-1](shed-1.md).
 
 ## The third attempt
 
