@@ -14,6 +14,11 @@ The lab's storms made no uploads, although every sync makes one. At full size th
 
 A simulated phone calls `upload_padding`, which shares the steps and the times of `Client::sync` and has no profile.
 
+Six storms of 18 s ran with 4 servers and 740 phones a second on 16 cores, before the changes below. Of about 13,200 uploads in each, 82% to 86% were settled, and 5 to 33 failed. The load generator used 18% to 20% of its cores,
+against 14% to 16% with `--no-uploads`. Its start delay was seconds in both, so no latency of these runs counts. The likely cause is 148 reference phones on the same cores.
+
+**The gains below are counted from the code, and were not timed.** The one comparison ran the same binary twice, because both builds shared a target directory.
+
 ## The server
 
 | Cost | Before | After |

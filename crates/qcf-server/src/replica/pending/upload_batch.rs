@@ -22,11 +22,13 @@ use crate::replica::{ReplicaHandle, handle::Command, time::to_ms};
 const BATCH_INTERVAL_MS: u64 = 50;
 
 type Verdict = BoxFuture<'static, Result<(), Rejection>>;
+/// The verdict and the submission guard of a batch.
+type WeakBatch = (WeakShared<Verdict>, mpsc::WeakSender<()>);
 
 #[derive(Default)]
 pub struct UploadBatches {
     /// By their start on the clock of uploads. A batch ends with its last member.
-    batches: parking_lot::Mutex<BTreeMap<u64, (WeakShared<Verdict>, mpsc::WeakSender<()>)>>,
+    batches: parking_lot::Mutex<BTreeMap<u64, WeakBatch>>,
     /// Only one batch polls the queue. The envelopes that it waits for hold up the later batches too.
     poll_lock: tokio::sync::Mutex<()>,
 }
