@@ -24,7 +24,9 @@ def write_trace(options: argparse.Namespace) -> None:
     header, *events = map(json.loads, sys.stdin)
     header["slot_s"] = options.slot_s
     nodes = list(range(0, header["nodes"] - 1, 3))
-    events = [it for it in events if it["op"] != "fault" and it["at_ms"] < options.end_ms]
+    events = [
+        it for it in events if it["op"] != "fault" and it["at_ms"] < options.end_ms
+    ]
     fault = {"op": "fault", "action": "byzantine", "mode": "withhold", "nodes": nodes}
     events.append({"at_ms": FAULT_MS} | fault)
     events.sort(key=lambda event: event["at_ms"])
@@ -54,7 +56,11 @@ def summarize_run(options: argparse.Namespace) -> None:
     with options.history.open() as file:
         origin_s = json.loads(next(file))["start_unix_ms"] / 1000
         commits = [json.loads(line) for line in file if '"type":"commit"' in line[:30]]
-    heights = [it["height"] for it in commits if start_s <= it["unix_ms"] / 1000 - origin_s <= end_s]
+    heights = [
+        it["height"]
+        for it in commits
+        if start_s <= it["unix_ms"] / 1000 - origin_s <= end_s
+    ]
     block_ms = 1000 * (end_s - start_s) / (max(heights) - min(heights))
     summary = {"start_unix_s": origin_s, "block_ms": round(block_ms)}
     for name, series in json.loads(options.report.read_text())["series"].items():
@@ -67,7 +73,9 @@ def summarize_run(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     commands = parser.add_subparsers(required=True)
     trace = commands.add_parser("trace")
     trace.add_argument("--slot-s", type=int, default=1)
@@ -77,7 +85,12 @@ def main() -> None:
     steal.add_argument("duration_s", type=float)
     steal.set_defaults(run=steal_cores)
     summarize = commands.add_parser("summarize")
-    for name, kind in [("history", Path), ("report", Path), ("start_s", int), ("end_s", int)]:
+    for name, kind in [
+        ("history", Path),
+        ("report", Path),
+        ("start_s", int),
+        ("end_s", int),
+    ]:
         summarize.add_argument(name, type=kind)
     summarize.set_defaults(run=summarize_run)
     options = parser.parse_args()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qcf_testing::{cluster::Setup, limits::MAX_STALL_MS};
 
-const SENDS_PER_S: usize = 300;
+const SENDS_PER_S: usize = 500;
 
 /// See `journal/bugs/fixed/server/stall-1.md`.
 #[test]
