@@ -9,7 +9,7 @@ pub use qcf_io::panics::exit_on_panic;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Of registrations and of the checks of gossip: below votes and reads, and above mixing. A wave of
 /// registrations can take every core, and must not starve the checks of its own notices.
-pub(crate) const POOL_NICENESS: i32 = 12;
+pub(crate) const POOL_NICENESS: i32 = 5;
 
 /// Starts rayon's global pool, which runs the steps of registrations. Its first use would otherwise do that, and if a thread could not
 /// start then, every later use would panic.

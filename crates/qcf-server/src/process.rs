@@ -75,7 +75,6 @@ pub fn run_with_hooks(config: ServerConfig, hooks: Arc<dyn Hooks>) -> anyhow::Re
     let client_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(available_parallelism()?.get().min(MAX_CLIENT_THREAD_COUNT))
         .thread_name("qcf-clients")
-        .on_thread_start(|| _ = rustix::process::setpriority_process(None, 7))
         .enable_all()
         .build()?;
     let check_pool = start_check_pool()?;

@@ -13,7 +13,7 @@ use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
 /// The niceness of the threads. A busy core gives them a tenth of its time.
-const NICENESS: i32 = 17;
+const NICENESS: i32 = 10;
 /// An operation below each cost runs on that many threads at most. Threads without work spin and wake each
 /// other, which would take much of the CPU time of a small batch.
 const POOL_SIZES: [(Duration, usize); 3] =
