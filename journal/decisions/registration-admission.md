@@ -15,7 +15,7 @@ So nobody was ever refused. Every registration held codes from some servers and 
 | The limit on the rank falls linearly from 2 to 5 s of backlog | It has no state, so a stall leaves no lasting refusals. A lower start would refuse the burst that follows a slow block. |
 | The backlog counts only the first request for each issued token | Anyone can repeat a share request without limit, and would otherwise stop all new registrations. |
 | Four queues share the threads by time | In one queue a registration waited behind the shares three times. In strict priority, the standing queue of shares would starve the admitted challenges. |
-| The client needs more than 13 servers that refuse or have failed | Liars alone cause no refusal, and a slow 14th keeps its 108 s. |
+| The client needs more than 14 servers that refuse | Two of them are then honest. With 13 faulty servers a slow 14th costs only time, also if it refuses as overloaded. |
 
 ## Runs
 
@@ -66,7 +66,7 @@ So 300 a second need 2.3 cores for cryptography. The runs above used 11 ms for e
 
 ## What remains
 
-- **Unequal servers leave a band.** A registration that only a few slow servers refuse looks like one that liars refuse. Beside silent liars it waits for up to 108 s, and is admitted if their backlog falls meanwhile.
+- **Unequal servers leave a band.** A registration that at most 14 servers refuse looks like one that liars and one slow server refuse. If it needs them, it waits for up to 108 s and is admitted if their backlog falls meanwhile. Otherwise it ends for lack of a quorum, and the next call asks for the missing mails. The runs above used the earlier rule (last row below), so their times until a refusal are too low for this band.
 - **Slow mail delays the feedback.** Servers admit everything until the first shares are requested. The lab's mail is instant, so the oscillation with real mail has not been measured.
 
 ## Options not taken
@@ -76,3 +76,4 @@ So 300 a second need 2.3 cores for cryptography. The runs above used 11 ms for e
 | Relays admit registrations | A relay can trust only the 14th-highest backlog, which beside liars is that of the median honest server. The slower half would have no bound. |
 | A fixed or measured rate of challenges | A challenge needs no mailbox, so about 50 cores could take the whole rate. |
 | End the call on any refusal once no quorum is left | One liar that claims overload, 12 silent ones and a slow honest server would fail a registration. |
+| End the call once the refusing and the failed servers are more than 13 | Built first. It refused within 12 s beside dead servers, but one slow server could end a registration: with 1 of 4 dead and another starved, 9 of 34 ended as overloaded. |

@@ -36,7 +36,7 @@ pub enum RegisterError {
         refusing_servers: Vec<ServerIndex>,
         rejected_servers: Vec<ServerIndex>,
     },
-    /// These servers say so, and the others are no quorum. The next call asks for the missing mails again.
+    /// More than f + 1 servers say so. The next call asks for the missing mails again.
     #[error(
         "the network is overloaded: too few servers take new registrations now; try again in a few minutes"
     )]

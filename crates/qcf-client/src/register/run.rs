@@ -154,7 +154,11 @@ async fn run_attempt(
         };
         state.send_modify(|state| {
             // The servers that have refused mail no code unless the next call asks them again.
-            if matches!(result, Err(RegisterError::Overloaded { .. })) {
+            let lacks_quorum = matches!(
+                result,
+                Err(RegisterError::Overloaded { .. } | RegisterError::NoQuorum { .. })
+            );
+            if lacks_quorum && state.servers.iter().any(|server| server.is_overloaded) {
                 state.edit_attempt().is_challenged = false;
             }
             state.is_finished = true;

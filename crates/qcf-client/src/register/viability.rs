@@ -32,22 +32,13 @@ impl State {
             server.is_excluded()
                 || matches!(server.status, Status::Calling(stopwatch) if self.is_timed_out(operation, server, stopwatch))
         };
-        if self.list_servers(|_, it| has_failed(it) && !it.is_overloaded).len() > fault_limit {
-            return Err(self.describe_lost_quorum(operation));
-        }
-        // Liars alone are too few. A silent server may be honest and slow, and keeps its time. An
-        // unreachable one has the time that it would have if the liars were unreachable too.
+        // At least two of them are honest, so f liars and one slow server cannot cause this.
         let overloaded_servers = self.list_servers(|_, server| server.is_overloaded);
-        let is_unavailable = |server: &Server| {
-            server.is_overloaded
-                || has_failed(server)
-                || (server.is_unreachable
-                    && server.is_unanswered_for(operation, operation.get_timeout()))
-        };
-        if !overloaded_servers.is_empty()
-            && self.list_servers(|_, server| is_unavailable(server)).len() > fault_limit
-        {
+        if overloaded_servers.len() > fault_limit + 1 {
             return Err(RegisterError::Overloaded { overloaded_servers });
+        }
+        if self.list_servers(|_, server| has_failed(server)).len() > fault_limit {
+            return Err(self.describe_lost_quorum(operation));
         }
 
         let has_intake_status =

@@ -90,9 +90,9 @@ fn get_code_counts(result: Result<Registered, Error>) -> (usize, usize) {
 async fn call_after_an_overload_asks_for_the_missing_mails() {
     let fixture = Fixture::start(4).await;
     assert_eq!(get_code_counts(resume(&fixture, [], RegisterOptions::default()).await), (0, 0));
-    let codes = fixture.read_codes(4).await.into_iter().filter(|code| code.server_index >= 2);
+    let codes = fixture.read_codes(4).await.into_iter().filter(|code| code.server_index == 3);
     let overload: Lie = Arc::new(|_, _, _| Some(Refused(Refusal::Overloaded)));
-    fixture.lies.lock().extend([(0, overload.clone()), (1, overload)]);
+    fixture.lies.lock().extend((0..3).map(|index| (index, overload.clone())));
     let options = RegisterOptions { resend: true, ..RegisterOptions::default() };
     let error = resume(&fixture, codes, options).await.err();
     assert!(matches!(error, Some(Error::Register(RegisterError::Overloaded { .. }))), "{error:?}");
@@ -105,9 +105,9 @@ async fn call_after_an_overload_asks_for_the_missing_mails() {
         Some(response)
     });
     fixture.lies.lock().extend((0..4).map(|index| (index, record_challenge.clone())));
-    assert_eq!(get_code_counts(resume(&fixture, [], RegisterOptions::default()).await), (2, 0));
+    assert_eq!(get_code_counts(resume(&fixture, [], RegisterOptions::default()).await), (1, 0));
     let indexes = std::iter::from_fn(|| challenged_servers.try_recv().ok());
-    assert_eq!(BTreeSet::from_iter(indexes), [0, 1].into());
+    assert_eq!(BTreeSet::from_iter(indexes), [0, 1, 2].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

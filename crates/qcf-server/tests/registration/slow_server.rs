@@ -58,6 +58,8 @@ enum Delay {
     FullBlocks(u64),
     /// It refuses a registration's requests as overloaded for this many seconds.
     Overload(u64),
+    /// It and server f + 1 always refuse a registration's requests as overloaded.
+    OverloadOfTwo,
 }
 
 struct SlowNetwork {
@@ -154,6 +156,11 @@ impl Transport for SlowNetwork {
         }
         if usize::from(index) < roster.get_fault_limit() && self.fault == Fault::Dead {
             return Err(TransportError { kind: ErrorKind::ServerUnreachable, was_sent: true });
+        }
+        if matches!(self.delay, Delay::OverloadOfTwo)
+            && usize::from(index) <= roster.get_fault_limit() + 1
+        {
+            return Ok(TransportResponse::from_response(overload));
         }
         if usize::from(index) == roster.get_fault_limit() {
             match self.delay {
@@ -254,12 +261,26 @@ fn full_blocks_cost_only_time_until_a_slow_server_would_have_failed() {
 
 /// journal/decisions/registration-admission.md
 #[test]
-fn overload_ends_the_registration_once_liars_alone_cannot_be_the_cause() {
-    for (fault, expected_s) in [(Fault::ClaimsOverload, 0), (Fault::Dead, 12), (Fault::Silent, 108)]
-    {
-        let (result, duration) = run_registration(7, false, fault, Delay::Overload(u64::MAX));
-        assert!(matches!(result, Err(RegisterError::Overloaded { .. })), "{fault:?}: {result:?}");
-        assert_eq!(duration.as_secs(), expected_s, "{fault:?}");
+fn overload_ends_the_registration_once_more_than_f_plus_one_servers_refuse() {
+    let (result, duration) =
+        run_registration(7, false, Fault::ClaimsOverload, Delay::OverloadOfTwo);
+    assert!(matches!(result, Err(RegisterError::Overloaded { .. })), "{result:?}");
+    assert_eq!(duration.as_secs(), 0);
+}
+
+#[test]
+fn fewer_refusals_end_the_registration_when_a_slow_server_would_have_failed() {
+    for (fault, delay) in [
+        (Fault::ClaimsOverload, Delay::Overload(u64::MAX)),
+        (Fault::Dead, Delay::Overload(u64::MAX)),
+        (Fault::Silent, Delay::Overload(u64::MAX)),
+        (Fault::Dead, Delay::OverloadOfTwo),
+    ] {
+        let (result, duration) = run_registration(7, false, fault, delay);
+        assert!(
+            matches!(result, Err(RegisterError::NoQuorum { .. })) && duration.as_secs() == 108,
+            "{fault:?}, {delay:?}: {result:?} after {duration:?}"
+        );
     }
 }
 
@@ -268,6 +289,9 @@ fn claims_of_overload_beside_a_slow_server_cost_only_time() {
     for (fault, delay) in [
         (Fault::ClaimsOverload, Delay::Latency(40)),
         (Fault::ClaimsOverload, Delay::Pause(5)),
+        (Fault::ClaimsOverload, Delay::Pause(100)),
+        (Fault::ClaimsOverload, Delay::Overload(60)),
+        (Fault::Dead, Delay::Overload(60)),
         (Fault::Silent, Delay::Overload(30)),
     ] {
         let (result, _) = run_registration(7, false, fault, delay);
