@@ -39,6 +39,8 @@ A batch must not show a note:
 | One batch for each block | An upload would wait for up to a block before its first nonce, which is when the hold is scarcest |
 | **The release is rounded up to 50 ms, and the batch reads the queue before and after its members submit** | Built. The batch follows from `release_ms`, which the carrier cannot change. A note loses up to 49 ms of its hold |
 
+The queue can also fill and drain between the two reads. So the mempool counts the insertions that leave it full, and a batch is settled only if both reads have the same count. A count of refusals would change for a note and not for padding.
+
 ## The relay
 
 A gateway reports a backlog once 128 requests of sends wait, with a mean age above three round trips. The terms of syncs counted. With 185 a second that needs a wait of 0.7 s, which a weak quorum has without any overload of sends.

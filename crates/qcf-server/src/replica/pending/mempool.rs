@@ -62,6 +62,10 @@ pub enum QueueKind {
     Transaction(TransactionKind),
 }
 
+impl QueueKind {
+    pub const ENVELOPES: Self = Self::Transaction(TransactionKind::Envelopes);
+}
+
 /// Transactions of very different sizes and rates, which must not delay each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TransactionKind {
@@ -89,6 +93,8 @@ pub struct Mempool {
     next_sequence: u64,
     /// The entry number at which the next eviction scan starts.
     scan_start: u64,
+    /// How often this server's own queue of envelopes was full after an insertion.
+    envelope_saturation_count: u64,
 }
 
 impl TransactionKind {
@@ -141,6 +147,7 @@ impl Mempool {
             queues,
             next_sequence: 0,
             scan_start: 0,
+            envelope_saturation_count: 0,
         }
     }
 
@@ -187,6 +194,10 @@ impl Mempool {
     pub fn list_own_entries(&self, first_sequence: u64) -> impl Iterator<Item = &Entry> {
         let items = self.list_own_queues().flat_map(move |items| items.range(first_sequence..));
         items.map(|(_, number)| &self.entries[number])
+    }
+
+    pub fn get_envelope_saturation_count(&self) -> u64 {
+        self.envelope_saturation_count
     }
 
     pub fn has_capacity(&self, origin: Option<PeerKey>, kind: QueueKind) -> bool {
@@ -251,6 +262,11 @@ impl Mempool {
         queue.insert(self.next_sequence, number);
         entry.origins.push((origin, self.next_sequence));
         self.next_sequence += 1;
+        if (origin, entry.kind) == (None, QueueKind::ENVELOPES)
+            && !self.has_capacity(None, QueueKind::ENVELOPES)
+        {
+            self.envelope_saturation_count += 1;
+        }
         true
     }
 
@@ -327,7 +343,7 @@ mod tests {
     use qcf_protocol::constants::MAX_GROUP_RECORD_COUNT;
 
     use super::*;
-    use crate::replica::testing::Fixture;
+    use crate::replica::{pending::upload_batch::EnvelopeQueueState, testing::Fixture};
 
     #[test]
     fn a_flood_from_one_peer_comes_before_one_record_of_each_other_origin_at_most() {
@@ -367,6 +383,32 @@ mod tests {
         assert_eq!((mempool.entries.len(), mempool.get_own_end()), (2, 0));
         mempool.evict_entries(|_| Some(Err(Rejection::NoQuorum)));
         assert!(mempool.is_empty());
+    }
+
+    #[test]
+    fn an_envelope_queue_that_fills_and_drains_between_two_reads_is_detected() {
+        let (mut fixture, mut mempool) = (Fixture::new(4), Mempool::new(40));
+        let peer = Some(fixture.get_key(1));
+        let read_queue = |mempool: &Mempool| EnvelopeQueueState::new(mempool, 0, 0);
+        let (empty_state, mut keys) = (read_queue(&mempool), Vec::new());
+        while mempool.has_capacity(None, QueueKind::ENVELOPES) {
+            assert!(read_queue(&mempool).has_kept_capacity_since(&empty_state));
+            // A record is cheaper to create than envelopes, so its entry gets their kind.
+            let candidate = fixture.create_candidate();
+            let key = candidate.get_key();
+            mempool.insert(candidate, peer, 0);
+            mempool.queues.remove(&(peer, QueueKind::Work));
+            let entry = mempool.entries.get_mut(&mempool.entry_numbers[&key]).unwrap();
+            (entry.kind, entry.origins) = (QueueKind::ENVELOPES, Vec::new());
+            assert!(mempool.enqueue_entry(&key, None, 0));
+            keys.push(key);
+        }
+        let full_state = read_queue(&mempool);
+        mempool.resolve_entry(&keys[0], |_| Err(Rejection::Expired));
+        let drained_state = read_queue(&mempool);
+        assert!(!drained_state.has_kept_capacity_since(&empty_state));
+        assert!(!drained_state.has_kept_capacity_since(&full_state));
+        assert!(read_queue(&mempool).has_kept_capacity_since(&drained_state));
     }
 
     #[test]

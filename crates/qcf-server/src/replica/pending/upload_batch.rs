@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::mempool::{Mempool, QueueKind, TransactionKind};
+use super::mempool::{Mempool, QueueKind};
 use crate::replica::{ReplicaHandle, handle::Command, time::to_ms};
 
 /// A note loses up to this much of its hold, which is 2 s or more.
@@ -48,6 +48,7 @@ pub struct EnvelopeQueueState {
     committed_height: u64,
     oldest_arrival_ms: Option<u64>,
     has_capacity: bool,
+    saturation_count: u64,
 }
 
 impl EnvelopeQueueState {
@@ -55,9 +56,17 @@ impl EnvelopeQueueState {
         let submissions =
             mempool.list_own_entries(0).filter(|it| it.candidate.payload.has_envelopes());
         let oldest_arrival_ms = submissions.map(|entry| entry.arrival_ms).min();
-        let has_capacity =
-            mempool.has_capacity(None, QueueKind::Transaction(TransactionKind::Envelopes));
-        Self { now_ms, committed_height, oldest_arrival_ms, has_capacity }
+        let has_capacity = mempool.has_capacity(None, QueueKind::ENVELOPES);
+        let saturation_count = mempool.get_envelope_saturation_count();
+        Self { now_ms, committed_height, oldest_arrival_ms, has_capacity, saturation_count }
+    }
+
+    /// Returns whether the queue was never full from `earlier` until `self`. A count of refusals would
+    /// change for a note and not for padding.
+    pub(super) fn has_kept_capacity_since(&self, earlier: &Self) -> bool {
+        earlier.has_capacity
+            && self.has_capacity
+            && self.saturation_count == earlier.saturation_count
     }
 }
 
@@ -89,9 +98,11 @@ impl ReplicaHandle {
         // A full queue may refuse one member, and have capacity again once another's proofs are verified.
         let earlier_queue = self.read_envelope_queue().await?;
         guards.recv().await;
-        let EnvelopeQueueState { now_ms: start_ms, has_capacity, .. } =
-            self.read_envelope_queue().await?;
-        (earlier_queue.has_capacity && has_capacity).then_some(()).ok_or(Rejection::Overloaded)?;
+        let later_queue = self.read_envelope_queue().await?;
+        if !later_queue.has_kept_capacity_since(&earlier_queue) {
+            return Err(Rejection::Overloaded);
+        }
+        let start_ms = later_queue.now_ms;
         first_commit.await?;
         self.send_command(Command::RepeatEnvelopes(start_ms))?;
         self.commit_nonce(Nonce(rand::random())).await?;
