@@ -18,4 +18,4 @@ With 13 down, a registration needs a code from every server. The likely cause is
 **Test.** None fails for this rate, which needs 40 machines.
 
 **Admission control.** Servers now refuse the same new registrations while their shares are behind, and the client reports that ([the decision](../../../decisions/registration-admission.md), with its runs).
-`overload_ends_the_registration_once_liars_alone_cannot_be_the_cause` and `servers_refuse_the_same_new_registrations_and_no_later_step` test it. A registration still needs about 7.7 ms of cryptography on every server.
+`overload_ends_the_registration_once_more_than_f_plus_one_servers_refuse` and `servers_refuse_the_same_new_registrations_and_no_later_step` test it. A registration still needs about 7.7 ms of cryptography on every server.
