@@ -151,4 +151,17 @@ mod tests {
         drop(third.now_or_never().unwrap());
         assert!(acquire(Priority::Batch).now_or_never().is_some());
     }
+
+    #[test]
+    fn waiters_of_equal_priority_run_in_the_order_of_arrival() {
+        let queue = WorkerQueue::default();
+        let acquire = |priority| Box::pin(queue.acquire(priority));
+        let running = acquire(Priority::Batch).now_or_never().unwrap();
+        let [mut first, mut second] = [Priority::Batch; 2].map(acquire);
+        assert!([&mut first, &mut second].into_iter().all(|it| it.now_or_never().is_none()));
+        drop(running);
+        assert!((&mut second).now_or_never().is_none());
+        drop(first.now_or_never().unwrap());
+        assert!(second.now_or_never().is_some());
+    }
 }
