@@ -24,11 +24,15 @@ Each row has three seeds. No change gains much alone, because any one cause fill
 | Each batch starts 14 servers after the last | 1,390 to 1,530 | 40 to 43 | 1,890 to 1,940 |
 | Operations run in the order of arrival | 1,480 to 1,590 | 40 to 42 | 1,860 to 2,110 |
 | Timeouts and hedging count a fifth of the other batches' rows | 1,310 to 1,390 | 37 to 38 | 1,830 to 1,890 |
-| A backlog suspends penalties for lateness, and ends others sooner | 1,800 to 1,890 | 38 to 39 | 2,380 to 2,520, but see below |
-| **All four** | **2,460 to 2,520** | **33** | |
+| Removed: a backlog suspends penalties for lateness, and ends others sooner | 1,800 to 1,890 | 38 to 39 | 2,380 to 2,520, but see below |
+| All four | 2,460 to 2,520 | 33 | |
+| **The first three, as built** | **2,380 to 2,520** | | |
 
-The last change matters once the servers are slower than the timeouts assume, or the list is already long. With 1.2 cores the rate was 700 to 740 before, 590 to 660 without it, and 980 to 1,040 with it.
-With 13 servers down it rose from 1,120 to 1,150 to about 1,600, of a limit of 1,990.
+**The fourth change was removed.** Commit 5e385f3e has its design. Under a backlog it ended a staller's penalty in most batches, and let a slow author take its whole timeout without one. A server that stalls must cost one timeout, and not one in every batch.
+That commit's allowance for queues could also raise a timeout above the [12 E](../../docs/development/testing.md) that a delivery allows for a faulty server, so the timeout of the first turns is now capped there. The model was not run with the cap, which does not bind up to 9 other batches of the largest size.
+
+The removal has a cost. The fourth change matters once the servers are slower than the timeouts assume, or the list is already long. With 1.2 cores the rate was 700 to 740 before, 590 to 660 without it, and 980 to 1,040 with it.
+With 13 servers down, all four raised it from 1,120 to 1,150 to about 1,600, of a limit of 1,990.
 
 | Not used | In the model |
 |---|---|
@@ -39,7 +43,7 @@ With 13 servers down it rose from 1,120 to 1,150 to about 1,600, of a limit of 1
 | Reporting each server's queue, and avoiding long ones | 5% less on even servers, since attesters change. It helped beside very slow ones. |
 
 **Costs.** With a full window a staller costs its batch 140 s, and a straggling attester is replaced after a third of that. Batches that close together now finish together, and not oldest first.
-While a backlog lasts, a faulty author can take its whole timeout without a penalty. Four servers at a fifth of the others' speed whose lag is low still cut the model's rate to between 800 and 1,500, against 1,300 before.
+With all four changes, four servers at a fifth of the others' speed whose lag is low still cut the model's rate to between 800 and 1,500, against 1,300 before.
 
 **What still limits small batches.** A combiner submits a slice only once its batch is the oldest, so the servers append about one batch a second at best. The lab's slots of 1 s have batches of 1,024 envelopes, which caps them near 1,000 sends a second.
 Their fixed CPU cost is no cause: 0.45 core at 500 sends a second is 36 ms a row.
@@ -53,7 +57,7 @@ Their fixed CPU cost is no cause: 0.45 core at 500 sends a second is 36 ms a row
 | fab782f9 | 665; 737 | 19.6; 21.1 | 92; 87 s | 29.4; 28.6 |
 | All four changes | 741; 750 | 21.3; 22.1 | 83; 83 s | 28.7; 29.4 |
 
-The gain of 6% is within the old build's spread. Its threads were already 78 to 84% busy, and 17 batches are too few to fill the penalties or the window. **So these runs show no harm, and do not confirm the model's gain.**
+The build without the fourth change was not measured. The gain of 6% is within the old build's spread. Its threads were already 78 to 84% busy, and 17 batches are too few to fill the penalties or the window. **So these runs show no harm, and do not confirm the model's gain.**
 
 ## Servers that lag
 

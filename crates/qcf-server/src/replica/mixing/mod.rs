@@ -70,6 +70,8 @@ const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 20;
 const MAX_SHUFFLED_BATCH_COUNT: usize = 32;
 /// The batches after the oldest that are decrypted meanwhile, since that takes longer than a short slot.
 const DECRYPTED_AHEAD_COUNT: usize = 4;
+/// One batch in this many ends the oldest penalty of each role.
+const RELEASE_BATCH_COUNT: u8 = 16;
 
 /// What the event loop passes to the mixer.
 pub enum MixerInput {
@@ -177,29 +179,19 @@ impl<E: Runtime> Mixer<E> {
                 || step.share_number != find_share_number(tip, mixing, id.batch)
         };
         let steps = Vec::from_iter(self.steps.extract_if(.., is_obsolete));
-        let has_backlog = list_unshuffled_batches(tip, mixing)
-            .any(|(id, _)| due_hops.iter().all(|hop| hop.batch != id));
         for (id, step) in steps {
             if let Some(batch) = mixing.batches.get(&id.batch)
                 && let next = batch.get_next_hop(id.batch)
                 && next.attempt == id.attempt
                 && next.index > id.index
             {
-                self.record_hop(tip, id, batch, &step, has_backlog);
+                self.record_hop(tip, id, batch, &step);
             }
         }
     }
 
     /// Penalizes the servers that the author of the committed hop `id` has passed, and a late author.
-    /// `has_backlog` says that a closed batch waits for its first hop.
-    fn record_hop(
-        &self,
-        tip: &Tip,
-        id: HopId,
-        batch: &Batch,
-        step: &RunningStep,
-        has_backlog: bool,
-    ) {
+    fn record_hop(&self, tip: &Tip, id: HopId, batch: &Batch, step: &RunningStep) {
         let Some((own_index, _)) = tip.membership else { return };
         let (environment, server_count) =
             (&self.environment, tip.network.get_config().roster.members.len());
@@ -215,29 +207,29 @@ impl<E: Runtime> Mixer<E> {
             .filter(|it| !earlier_authors.contains(it) && !step.exempt_servers.contains(*it))
             .collect::<Vec<_>>();
         let duration_ms = environment.get_now_ms().saturating_sub(step.start_ms);
-        // The first author cannot prepare its hop, and so takes twice as long as the others. With a backlog,
-        // a hop is mostly late because of an attester's queue, and each penalty would lengthen the queues.
-        if slow_servers.is_empty() && later_authors.len() == 1 && id.index > 0 && !has_backlog {
+        // The first author cannot prepare its hop, and so takes twice as long as the others.
+        if slow_servers.is_empty() && later_authors.len() == 1 && id.index > 0 {
             slow_servers
                 .extend(timeouts.is_late(step.load, duration_ms).then_some(later_authors[0]));
         }
         timeouts.record_hop(step.load, duration_ms);
         slow_servers.into_iter().for_each(|it| penalties.authors.add_server(it, server_count));
         let digest = qcf_crypto::hash::hash_labeled("qcf-v3-penalty-release", &id.batch);
-        if id.index == 0 {
-            let RolePenalties { authors, combiners, responders, .. } = &mut *penalties;
-            for list in [authors, combiners, responders] {
-                list.release_oldest(digest.0[0], has_backlog, server_count);
-            }
+        if id.index == 0 && digest.0[0].is_multiple_of(RELEASE_BATCH_COUNT) {
+            penalties.authors.remove_oldest();
+            penalties.combiners.remove_oldest();
+            penalties.responders.remove_oldest();
         }
     }
 
     fn start_steps(&mut self, tip: &Tip, mixing: &MixingState, due_hops: &[HopId]) {
         let count_rows = |hop: &HopId| mixing.batches[&hop.batch].count_rows();
         let total_count: usize = due_hops.iter().map(count_rows).sum();
+        let max_row_count = due_hops.iter().map(count_rows).max().unwrap_or(0);
         for hop in due_hops {
             let row_count = count_rows(hop);
-            let load = StepLoad { row_count, other_row_count: total_count - row_count };
+            let load =
+                StepLoad { row_count, other_row_count: total_count - row_count, max_row_count };
             if let Entry::Vacant(entry) = self.steps.entry(*hop)
                 && let Some(step) = Step::new(self.environment.clone(), tip, hop.batch, load)
             {

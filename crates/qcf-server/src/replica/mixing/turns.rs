@@ -26,6 +26,9 @@ const QUEUED_ROW_DIVISOR: usize = 5;
 const MIN_FACTOR: f64 = 1.5;
 const INITIAL_FACTOR: f64 = 3.0;
 const MAX_FACTOR: f64 = 12.0;
+/// With any queue, a timeout is at most [`MAX_FACTOR`] times the round trips and this much for each row of the
+/// largest batch. The limit of a delivery allows a faulty server no more.
+const MAX_ROW_MS: f64 = 1.0;
 /// A hop is late once it has taken this part of the timeout, and these round trips for failed views.
 const LATE_FRACTION: f64 = 0.5;
 const LATE_ROUND_TRIP_COUNT: u64 = 50;
@@ -33,8 +36,6 @@ const LATE_ROUND_TRIP_COUNT: u64 = 50;
 const MAX_ACTIVE_COUNT: usize = 3;
 /// The timeout doubles whenever that many turns have timed out, this often at most.
 const MAX_DOUBLING_COUNT: usize = 3;
-/// One batch in this many ends the oldest penalty of each role.
-const RELEASE_BATCH_COUNT: u8 = 16;
 /// The batches of this many consecutive slots have rotations of one order of authors.
 const ORDER_SLOT_COUNT: u64 = 64;
 
@@ -51,6 +52,8 @@ pub struct StepLoad {
     pub row_count: usize,
     /// In the other batches that are being shuffled or decrypted.
     pub other_row_count: usize,
+    /// In the largest batch in progress, which may be this one.
+    pub max_row_count: usize,
 }
 
 /// The turns for one hop or one slice. They go round `order`, so every server gets one again and again.
@@ -87,7 +90,10 @@ impl TimeoutEstimator {
 
     pub fn get_timeout_ms(&self, load: StepLoad) -> u64 {
         let factor = self.find_median().map_or(INITIAL_FACTOR, |median| MEDIAN_FACTOR * median);
-        (factor.clamp(MIN_FACTOR, MAX_FACTOR) * self.get_expected_ms(load)).ceil() as u64
+        let timeout_ms = factor.clamp(MIN_FACTOR, MAX_FACTOR) * self.get_expected_ms(load);
+        let max_expected_ms = HOP_ROUND_TRIP_COUNT * self.round_trip_ms as f64
+            + MAX_ROW_MS * load.max_row_count as f64;
+        timeout_ms.min(MAX_FACTOR * max_expected_ms).ceil() as u64
     }
 
     /// An author that finishes just before each timeout would otherwise keep its turns.
@@ -159,36 +165,26 @@ impl Turns {
 }
 
 impl Penalties {
+    /// It holds f servers and half as many more. With f, one honest server's penalty would release a
+    /// faulty one, whose next penalty would release another, and so on through all of them.
     pub fn add_server(&mut self, server: ServerIndex, server_count: usize) {
+        let fault_count = get_threshold(server_count) - 1;
         self.remove_server(server);
         self.0.push_back(server);
-        self.0.drain(..self.0.len().saturating_sub(get_penalty_capacity(server_count)));
+        self.0.drain(..self.0.len().saturating_sub(fault_count + fault_count.div_ceil(2)));
     }
 
     pub fn remove_server(&mut self, server: ServerIndex) {
         self.0.retain(|penalized| *penalized != server);
     }
 
-    /// Ends the oldest penalty for one in [`RELEASE_BATCH_COUNT`] values of `draw`. With a backlog, a full list
-    /// does so for every value and a shorter one in proportion, since the servers in it are unused capacity.
-    pub fn release_oldest(&mut self, draw: u8, has_backlog: bool, server_count: usize) {
-        let is_needed =
-            usize::from(draw) * get_penalty_capacity(server_count) < self.0.len() << u8::BITS;
-        if draw.is_multiple_of(RELEASE_BATCH_COUNT) || (has_backlog && is_needed) {
-            self.0.pop_front();
-        }
+    pub fn remove_oldest(&mut self) {
+        self.0.pop_front();
     }
 
     pub fn list_servers(&self) -> Signers {
         self.0.iter().copied().collect()
     }
-}
-
-/// It is f and half as many more. With f, one honest server's penalty would release a faulty one, whose next
-/// penalty would release another, and so on through all of them.
-fn get_penalty_capacity(server_count: usize) -> usize {
-    let fault_count = get_threshold(server_count) - 1;
-    fault_count + fault_count.div_ceil(2)
 }
 
 /// Returns all servers in the order of the batch, from the one after the last of `authors`. So a silent
@@ -231,7 +227,7 @@ mod tests {
     use super::*;
 
     fn create_load(row_count: usize) -> StepLoad {
-        StepLoad { row_count, other_row_count: 0 }
+        StepLoad { row_count, other_row_count: 0, max_row_count: row_count }
     }
 
     /// A hop of 82,000 rows takes 12 s alone, and 33 s beside 11 other batches.
@@ -247,18 +243,15 @@ mod tests {
         assert_eq!(estimator.get_timeout_ms(alone), timeout_ms);
     }
 
+    /// The limit is 12 E of `docs/development/testing.md`: 12 * (10 * 100 + 32,000) ms.
     #[test]
-    fn a_backlog_ends_penalties_in_proportion_to_their_number() {
-        let count_releases = |penalty_count, has_backlog| {
-            let is_released = |draw: &u8| {
-                let mut penalties = Penalties((0..penalty_count).collect());
-                penalties.release_oldest(*draw, has_backlog, 40);
-                !penalties.list_servers().contains(0)
-            };
-            (0..=u8::MAX).filter(is_released).count()
-        };
-        assert_eq!([1, 10, 20].map(|it| count_releases(it, false)), [16; 3]);
-        assert_eq!([1, 10, 20].map(|it| count_releases(it, true)), [28, 136, 256]);
+    fn no_queue_raises_the_timeout_above_the_limit_of_the_largest_batch() {
+        let mut estimator = TimeoutEstimator::new(100);
+        estimator.record_hop(create_load(1000), u64::MAX);
+        for row_count in [1000, 32_000] {
+            let load = StepLoad { row_count, other_row_count: 31 * 32_000, max_row_count: 32_000 };
+            assert_eq!(estimator.get_timeout_ms(load), 396_000);
+        }
     }
 
     #[test]
@@ -351,7 +344,7 @@ mod tests {
     fn penalties_leave_more_than_f_servers_and_release_the_oldest() {
         let mut penalties = Penalties::default();
         (0..40).chain([20]).for_each(|server| penalties.add_server(server, 40));
-        penalties.release_oldest(0, false, 40);
+        penalties.remove_oldest();
         assert_eq!(penalties.list_servers(), Signers::from_iter((22..40).chain([20])));
     }
 }
