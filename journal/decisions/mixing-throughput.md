@@ -71,4 +71,6 @@ Such a server now reports its lag, and [the others pass over it](../../docs/refe
 | Twice the median lag | Thirteen liars could lower the median, and so exempt honest servers |
 | **Twice the 14th highest lag** | Chosen. Liars who report a high lag can cancel the honest servers' exemptions, which restores the old behavior. |
 
+Turns use the exemptions from their step's start. With the current ones, a combiner could stall until just before its timeout, report a high lag, and so avoid its penalty in every batch.
+
 The threshold of 1.8 ms comes from one run at full size, whose median server had 0.5 ms and whose worst had 3.4. It has not been tuned on real hosts.

@@ -93,7 +93,7 @@ struct RunningStep {
     queries: mpsc::Sender<JobQuery>,
     start_ms: u64,
     load: StepLoad,
-    /// As the step began. A later report saves no author that stalls from its penalty.
+    /// See [`Step::exempt_servers`].
     exempt_servers: Signers,
     /// That of the shares with which a decryption works. A hop needs no share.
     share_number: Option<u64>,
@@ -234,7 +234,7 @@ impl<E: Runtime> Mixer<E> {
                 && let Some(step) = Step::new(self.environment.clone(), tip, hop.batch, load)
             {
                 let (queries, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
-                let exempt_servers = step.list_exempt_servers();
+                let exempt_servers = step.exempt_servers;
                 let (task, handle) = create_abortable(step.run(receiver));
                 self.tasks.push(task.map(|result| result.unwrap_or(Ok(()))).boxed());
                 let start_ms = self.environment.get_now_ms();

@@ -58,6 +58,8 @@ pub struct Step<E: Runtime> {
     /// That of the first turns.
     pub timeout_ms: u64,
     pub load: StepLoad,
+    /// As the step began. A later report saves no server that stalls from its penalty.
+    pub exempt_servers: Signers,
     /// The order of turns for the hop, or for each slice.
     orders: Vec<Vec<ServerIndex>>,
     previous_output: OnceCell<(RowList, OfferedBlob)>,
@@ -104,6 +106,7 @@ impl<E: Runtime> Step<E> {
         };
         environment.get_audit_cache().set_key_set(id, &key.public);
         let timeout_ms = environment.timeouts.lock().get_timeout_ms(load);
+        let connected = environment.list_connected_servers(&tip.network, own_index);
         Some(Self {
             network: tip.network.clone(),
             own_index,
@@ -120,6 +123,7 @@ impl<E: Runtime> Step<E> {
             },
             timeout_ms,
             load,
+            exempt_servers: environment.list_exempt_servers(&tip.network, connected),
             slices: orders.iter().map(|_| OnceCell::new()).collect(),
             orders,
             previous_output: OnceCell::new(),
@@ -167,9 +171,9 @@ impl<E: Runtime> Step<E> {
                     };
                     jobs.remove_slices(&batch.appended_slices);
                     contests.retain(|index, _| !batch.appended_slices.contains(index));
-                    let (connected, exempt) = (self.list_connected_servers(), self.list_exempt_servers());
+                    let connected = self.list_connected_servers();
                     for (&index, Contest { turns, own_attempt }) in &mut contests {
-                        self.advance_turns(turns, elapsed_ms, connected, exempt);
+                        self.advance_turns(turns, elapsed_ms, connected);
                         if !turns.is_active(self.own_index) {
                             *own_attempt = None;
                         } else if own_attempt.is_none() {
@@ -293,7 +297,7 @@ impl<E: Runtime> Step<E> {
         self.environment.list_connected_servers(&self.network, self.own_index)
     }
 
-    pub fn list_exempt_servers(&self) -> Signers {
+    fn list_exempt_servers(&self) -> Signers {
         self.environment.list_exempt_servers(&self.network, self.list_connected_servers())
     }
 
@@ -307,16 +311,10 @@ impl<E: Runtime> Step<E> {
     }
 
     /// No block names a combiner, so each server penalizes those whose turn has timed out for it.
-    fn advance_turns(
-        &self,
-        turns: &mut Turns,
-        elapsed_ms: u64,
-        connected: Signers,
-        exempt: Signers,
-    ) {
+    fn advance_turns(&self, turns: &mut Turns, elapsed_ms: u64, connected: Signers) {
         let mut penalties = self.environment.penalties.lock();
         let mut penalized = penalties.authors.list_servers();
-        exempt.iter().for_each(|it| penalized.insert(it));
+        self.exempt_servers.iter().for_each(|it| penalized.insert(it));
         if self.is_decryption() {
             penalties.combiners.list_servers().iter().for_each(|it| penalized.insert(it));
         }

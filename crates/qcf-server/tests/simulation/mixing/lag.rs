@@ -3,13 +3,17 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
-use qcf_server::replica::messages::{Query, QueryResponse, RecoveryMessage};
+use qcf_consensus::Channel;
+use qcf_server::replica::messages::{
+    JobRequest, Query, QueryResponse, RecoveryMessage, encode_message,
+};
 use qcf_testing::{
     byzantine::{
         Attack,
-        mixing::{StalledMixer, decode_recovery_message},
+        mixing::{BatchStep, StalledMixer, decode_recovery_message},
     },
     cluster::{Cluster, Setup},
+    network::Message,
 };
 
 use super::evidence::start_batches;
@@ -21,6 +25,54 @@ impl Attack for BusyHost {
     fn run_step(&mut self, cluster: &mut Cluster, _server: usize) {
         cluster.set_paused(self.0, cluster.get_time_ms() % 46 < 23);
     }
+}
+
+/// Authors hops and answers jobs, but requests no shares in its turns as a combiner.
+struct StalledCombiner;
+
+impl Attack for StalledCombiner {
+    fn alter_sent(&mut self, _cluster: &mut Cluster, message: Message) -> Option<Message> {
+        let is_share_request = matches!(
+            decode_recovery_message(&message),
+            Some(RecoveryMessage::Query(_, Query::Mixing(job))) if matches!(*job, JobRequest::CreateShares { .. })
+        );
+        (!is_share_request).then_some(message)
+    }
+}
+
+fn send_lag_report(cluster: &Cluster, sender: usize, lag_us: u32) {
+    let query = Query::Mixing(Box::new(JobRequest::RecordLag { lag_us }));
+    let bytes = encode_message(&RecoveryMessage::Query(u64::MAX, query));
+    for recipient in cluster.list_honest_members() {
+        let (channel, bytes) = (Channel::Recovery, bytes.clone());
+        cluster.peers.lock().send_message(Message { sender, recipient, channel, bytes });
+    }
+}
+
+/// The least timeout of a turn is 1,500 ms, and the faulty server reports its lag after 1,200 ms.
+#[test]
+fn a_lag_report_during_its_turn_saves_no_combiner_from_its_penalty() {
+    Setup::for_mixing(4).run(async |cluster| {
+        let faulty_server = 3;
+        cluster.add_attack(faulty_server, StalledCombiner);
+        let is_decrypting =
+            |it: &Cluster| BatchStep::find_committed(it).is_some_and(|it| it.is_decryption);
+        let mut stalled_batches = Vec::new();
+        for index in 0..24 {
+            start_batches(cluster, 1).await;
+            cluster.wait_until("the batch is shuffled", 30_000, is_decrypting).await;
+            cluster.run_for(1200).await;
+            if is_decrypting(cluster) {
+                stalled_batches.push(index);
+                send_lag_report(cluster, faulty_server, u32::MAX);
+            }
+            cluster.wait_for_deliveries(30_000).await;
+            send_lag_report(cluster, faulty_server, 0);
+        }
+        println!("stalled batches: {stalled_batches:?}");
+        // It has the first turn in about 6 of the batches, and one batch in 16 ends its penalty.
+        assert!((1..=2).contains(&stalled_batches.len()), "stalled batches: {stalled_batches:?}");
+    });
 }
 
 /// journal/decisions/mixing-throughput.md
