@@ -16,6 +16,7 @@ Suspicions from model-run tests and readings that nobody has tried yet. Some dat
 | an index rebuild after `deleted-before-N` needs a peer | True, by reading, and in core-5. To stop a network it takes a full disk and a damaged replay index on every server. Not tried |
 | A user quota on a disk that holds both directories | Not tried. `statvfs` does not show one, so by reading the vote journal can fail before the expired periods are deleted (server-3). The server exits with the cause |
 | Other channels that could mask a storage error as in ops-4 | Only read: the block writer ignores a closed channel |
+| With 4 servers, `list_hop_order` does not rotate between slots of one batch, so the same two servers author every hop for 64 slots | Computed, and seen in the exports of 8 of 8 batches. It also narrows what tests on 4 servers cover. Adding `slot` to the rotation when `2 * threshold % server_count == 0` would fix it, and shift every seeded test |
 
 ## Seen once, or read
 
