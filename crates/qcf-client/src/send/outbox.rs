@@ -300,6 +300,7 @@ impl Transaction<'_> {
             return self.apply_backup_event(id, event).map(|()| None);
         };
         let was_unconfirmed = self.is_unconfirmed_direct_send(id)?;
+        let was_accepted = entry.status.is_accepted();
         let mut entry = entry.apply_event(event);
         if entry.status == SendStatus::Refused {
             self.close_request(id)?;
@@ -311,6 +312,9 @@ impl Transaction<'_> {
         self.put_outbox_entry(&entry)?;
         if was_unconfirmed && !matches!(entry.status, SendStatus::Uploading(_)) {
             ignore_damage(self.resolve_queued_copies(id, &entry.status))?;
+        }
+        if was_accepted && !entry.status.is_accepted() {
+            ignore_damage(self.reject_superseded_drafts(id))?;
         }
         Ok(Some(entry))
     }

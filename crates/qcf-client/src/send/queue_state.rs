@@ -52,7 +52,8 @@ enum StoredCause {
     ProfileCopied,
     WorkTooSlow,
     PossiblySentDirectly,
-    /// During its upload, the servers accepted this draft with its text. So it never becomes a draft again.
+    /// During its upload, the servers accepted this draft with its text. While that holds, it does not become
+    /// a draft again.
     Superseded(Digest),
 }
 
@@ -258,6 +259,18 @@ impl Transaction<'_> {
     ) -> StorageResult<()> {
         self.put(&DequeuedNote { draft_id, cause: StoredCause::Superseded(successor_id) })?;
         self.claim_queue()
+    }
+
+    /// Undoes [`Self::mark_draft_superseded`] for the draft of `entry_id`, which is no longer accepted. Another
+    /// direct send may have delivered the text, so the superseded notes are rejected, and not sent.
+    pub(super) fn reject_superseded_drafts(&self, entry_id: &Digest) -> StorageResult<()> {
+        let Some(sent) = self.get_sent_draft(entry_id)? else { return Ok(()) };
+        for DequeuedNote { draft_id, cause } in self.list()? {
+            if matches!(cause, StoredCause::Superseded(id) if id == sent.draft.id) {
+                self.put(&DequeuedNote { draft_id, cause: StoredCause::PossiblySentDirectly })?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn is_draft_superseded(&self, draft_id: &Digest) -> StorageResult<bool> {

@@ -6,7 +6,7 @@ was added, and a later sync sent the text a second time.
 **Cause.** Queueing a note that is being uploaded deleted its stored cause, whichever that was. A sync in the same slot also repeated the upload
 without looking at the cause.
 
-**Fix.** The mark of an accepted direct send is final, and a repeat is padding. See [last-201](last-201.md).
+**Fix.** The mark of an accepted direct send lasts [as long as the acceptance](last-204.md), and a repeat is padding. See [last-201](last-201.md).
 
 **Test.** `text_that_was_sent_directly_during_its_lost_upload_arrives_once_if_queued_again`,
 `sync_in_the_same_slot_repeats_no_upload_whose_text_was_sent_directly`.

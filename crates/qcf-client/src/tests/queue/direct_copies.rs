@@ -9,7 +9,7 @@ use super::{
     sync_later,
 };
 use crate::{
-    Client, Draft, Error, InputError, Outcome, QueueDelay, SendOptions, SendReport,
+    Client, Draft, Error, InputError, Outcome, QueueDelay, SendOptions, SendReport, SendStatus,
     tests::{
         simulated_mixing::MixingBehavior,
         simulation::{Behavior, Simulation},
@@ -170,5 +170,32 @@ async fn only_an_accepted_direct_send_ends_the_report_of_a_lost_note() {
             let _ = send_text(&simulation, &source, behavior).await;
         }
         assert_eq!(run_sync(&source).await.upload.unwrap().possibly_lost_ids.len(), expected_count);
+    }
+}
+
+/// journal/bugs/fixed/client/last-204.md
+#[tokio::test(start_paused = true)]
+async fn queued_note_is_not_erased_if_its_accepted_direct_send_is_refused_later() {
+    for is_queued_again in [true, false] {
+        let simulation = create_simulation();
+        let (ada, source, draft_id) = queue_text(&simulation, true).await;
+        let draft = create_draft(TEXT);
+        let report = send_directly(&simulation, &source, &draft, MixingBehavior::Honest).await;
+        assert!(report.is_accepted);
+        simulation.abandon_key();
+        simulation.advance_time(4 * SLOT_MS);
+        source.collect_all_receipts().await.unwrap();
+        let entry = source.get_profile().get_outbox_entry(&report.id.unwrap()).unwrap();
+        assert_eq!(entry.unwrap().status, SendStatus::Refused);
+        if is_queued_again {
+            assert!(queue(&source, &draft).is_uploading);
+        }
+        empty_queue(&simulation, &source).await;
+        let rejected_drafts = sync_later(&simulation, &source).await.rejected_drafts;
+        let rejected_ids = Vec::from_iter(rejected_drafts.iter().map(|it| it.0));
+        let (expected_notes, expected_ids) =
+            if is_queued_again { (vec![TEXT], vec![]) } else { (vec![], vec![draft_id]) };
+        assert_eq!(list_notes(&ada.fetch_fresh().await), expected_notes);
+        assert_eq!(rejected_ids, expected_ids);
     }
 }
