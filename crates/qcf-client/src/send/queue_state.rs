@@ -278,6 +278,12 @@ impl Transaction<'_> {
         Ok(note.is_some_and(|note| matches!(note.cause, StoredCause::Superseded(_))))
     }
 
+    /// Returns whether a direct send that is no longer pending has delivered the text of `draft_id`, or may have.
+    pub(super) fn is_possibly_sent_directly(&self, draft_id: &Digest) -> StorageResult<bool> {
+        let cause = self.get::<DequeuedNote>(draft_id)?.map(|note| note.cause);
+        Ok(matches!(cause, Some(StoredCause::Superseded(_) | StoredCause::PossiblySentDirectly)))
+    }
+
     /// Makes the note of entry `id`, which will never appear, a queued draft again.
     pub(super) fn requeue_entry(&self, id: Digest) -> StorageResult<()> {
         let Some(draft_id) = self.revert_entry(&id)? else { return Ok(()) };

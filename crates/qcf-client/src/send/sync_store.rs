@@ -328,12 +328,12 @@ impl Transaction<'_> {
         self.apply_event(&id, event).map(|_| Some(id))
     }
 
-    /// Returns whether a direct send has the text of outbox entry `id`, and is accepted or may become so.
+    /// Returns whether a direct send has the text of outbox entry `id`, and has arrived or still may.
     fn has_direct_copy(&self, id: Option<Digest>) -> StorageResult<bool> {
         let Some(sent) = id.map_or(Ok(None), |id| self.get_sent_draft(&id))? else {
             return Ok(false);
         };
-        Ok(self.is_draft_superseded(&sent.draft.id)?
+        Ok(self.is_possibly_sent_directly(&sent.draft.id)?
             || self.has_pending_direct_copy(&sent.draft)?)
     }
 

@@ -199,3 +199,19 @@ async fn queued_note_is_not_erased_if_its_accepted_direct_send_is_refused_later(
         assert_eq!(rejected_ids, expected_ids);
     }
 }
+
+/// journal/bugs/fixed/client/last-205.md
+#[tokio::test(start_paused = true)]
+async fn sync_in_the_same_slot_repeats_no_upload_after_an_unconfirmed_direct_send_is_deleted() {
+    let simulation = create_simulation();
+    let (ada, source, _) = queue_text(&simulation, true).await;
+    // The servers store the envelope, and the client gets no acceptance.
+    let behavior = MixingBehavior::RejectUpload(qcf_protocol::Rejection::NoQuorum);
+    let report = send_text(&simulation, &source, behavior).await;
+    assert!(!report.is_accepted, "{report:?}");
+    source.get_profile().delete(&report.id.unwrap()).unwrap();
+    let (_, upload) = record_sync(&simulation, &source).await;
+    empty_queue(&simulation, &source).await;
+    assert_eq!(list_notes(&ada.fetch_fresh().await), [TEXT]);
+    assert!(upload.is_confirmed && upload.possibly_lost_ids.len() == 1, "{upload:?}");
+}
