@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{Digest, Network};
 
-use super::{Draft, OutboxEntry, SendStatus, queue::QueuedSend, status::SendEvent};
+use super::{Draft, OutboxEntry, PendingReceipt, SendStatus, queue::QueuedSend, status::SendEvent};
 use crate::{
     core::FreshTerms,
     profile::{Entry, StorageResult, Transaction},
@@ -62,10 +62,15 @@ impl Transaction<'_> {
     }
 
     /// Like [`Self::mark_abandoned_notes`]. Any other note whose slots are finished under `terms` is delivered,
-    /// unless they are so late that its batch can have been deleted.
+    /// unless they are so late that its batch can have been deleted, and its period is no longer retained.
     pub(super) fn check_undelivered_notes(&self, terms: &FreshTerms) -> StorageResult<()> {
         let (network, time_ms) =
             (terms.checkpoint.get_network(), terms.checkpoint.estimate_time_ms());
+        let header = terms.checkpoint.get_mailbox_heads().checkpoint.get_header();
+        let first_period = header.get_first_period(&network.get_schedule());
+        let is_retained = |pending: &PendingReceipt| {
+            pending.load_submission().is_some_and(|it| it.get_first_slot().period >= first_period)
+        };
         self.mark_abandoned_notes(network)?;
         for UndeliveredNote { id, key_number, last_slot } in self.list()? {
             if is_key_abandoned(network, key_number)
@@ -74,7 +79,9 @@ impl Transaction<'_> {
                 continue;
             }
             match self.get::<OutboxEntry>(&id)?.map(|entry| entry.status) {
-                Some(SendStatus::Accepted(it)) if it.can_have_been_dropped(network, time_ms) => {
+                Some(SendStatus::Accepted(it))
+                    if it.can_have_been_dropped(network, time_ms) && !is_retained(&it) =>
+                {
                     self.mark_note_lost(id, SendEvent::PossiblyDropped)?
                 }
                 _ => _ = self.delete::<UndeliveredNote>(&id)?,

@@ -11,6 +11,7 @@ use qcf_protocol::{
     Checkpoint, Digest, Head, HeadProof, LogId, MailboxQuery, Nonce, NonceProof, Record, Rejection,
     Request, Submission,
     beacon::BeaconProof,
+    delay::Delay,
     merkle::{Tree, compute_root},
     mixing::{
         Acceptance, BEACON_INTERVAL_MS, BatchId, ENVELOPE_RECORD_COUNT, Envelope, EnvelopeProof,
@@ -66,6 +67,8 @@ pub struct Mixing {
     pub cover_mailbox: u32,
     /// As blocks with a header of version 1 append them.
     pub has_unsalted_manifests: bool,
+    /// The period that the headers of mixing views list as extended. Its logs cannot be read.
+    pub extended_period: Option<u32>,
     /// The records of each unfinished slot, with the behavior that their upload met.
     batches: BTreeMap<u64, Vec<(Submission, MixingBehavior)>>,
     first_unfinished_slot: u64,
@@ -316,6 +319,14 @@ impl State {
             server_state_digest: Digest([0; 32]),
         };
         let (state_digest, mut header) = (view.compute_digest(), heads.checkpoint.header);
+        if let Some(period) = self.mixing.extended_period {
+            header.period_roots.insert(0, Digest([0; 32]));
+            header.delay = Some(Delay {
+                delivery_time_ms: header.time_ms,
+                deletion_time_ms: header.time_ms + 1,
+                extended_tables: vec![period],
+            });
+        }
         let record_beacon = self.ledger.prove_beacon().map(|proof| proof.beacon);
         header.control_digest = record_beacon.map_or(state_digest, |beacon| {
             BeaconProof { beacon, state_digest }.compute_control_digest()

@@ -58,6 +58,24 @@ async fn note_is_not_called_accepted_once_its_period_may_have_been_deleted_unfin
     }
 }
 
+/// journal/bugs/fixed/mixing/extend-1.md
+#[tokio::test(start_paused = true)]
+async fn late_sync_reports_no_note_whose_period_is_retained() {
+    for (period_offset, is_reported) in [(0, false), (1, true)] {
+        let simulation = create_simulation();
+        let source = User::new(&simulation);
+        queue(&source, &create_draft("queued"));
+        let id = run_sync(&source).await.upload.unwrap().accepted_ids[0];
+        let period = source.get_profile().get_outbox_entry(&id).unwrap().unwrap().get_log().period;
+        simulation.advance_time(280 * DAY_MS);
+        simulation.lock().mixing.extended_period = Some(period + period_offset);
+        let upload = run_sync(&source).await.upload.unwrap();
+        assert!(upload.is_confirmed, "{upload:?}");
+        assert_eq!(upload.possibly_lost_ids.len(), usize::from(is_reported));
+        assert_eq!(list_statuses(&source)[0].awaits_manifest(), !is_reported);
+    }
+}
+
 /// journal/bugs/open/mixing/abandon-2.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a later batch has the record")]
