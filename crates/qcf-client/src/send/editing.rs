@@ -107,6 +107,22 @@ impl Profile {
         self.read(|transaction| transaction.find_draft_with_text(draft))
     }
 
+    /// Like [`Self::find_draft_with_text`], without the drafts that are [`QueueState::Waiting`]. A direct send
+    /// under the id of one of those takes it out of the queue, even if that send is refused.
+    pub fn find_unqueued_draft_with_text(
+        &self,
+        draft: &Draft,
+    ) -> Result<Option<Digest>, ProfileError> {
+        self.read(|transaction| {
+            for copy in transaction.list::<Draft>()?.iter().filter(|it| it.has_same_text(draft)) {
+                if transaction.get_queue_state(&copy.id)? != Some(QueueState::Waiting) {
+                    return Ok(Some(copy.id));
+                }
+            }
+            Ok(None)
+        })
+    }
+
     /// Returns whether a call of any process is sending another draft with the recipient and the note of
     /// `draft`, which has no outbox entry yet.
     pub fn has_sending_copy(&self, draft: &Draft) -> Result<bool, ProfileError> {

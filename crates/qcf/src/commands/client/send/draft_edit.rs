@@ -35,15 +35,19 @@ impl From<Draft> for DraftEdit {
 }
 
 impl DraftEdit {
-    /// Stores a draft that has a note. A new one takes the id of a stored copy, as after a repeated
+    /// Stores a draft that has a note. A new one takes the id that `find_copy` returns, as after a repeated
     /// command, so that a deletion, edit or send of that copy stops this command.
-    fn store_in(&mut self, profile: &Profile) -> Result<Option<DraftConflict>, ProfileError> {
+    fn store_in(
+        &mut self,
+        profile: &Profile,
+        find_copy: fn(&Profile, &Draft) -> Result<Option<Digest>, ProfileError>,
+    ) -> Result<Option<DraftConflict>, ProfileError> {
         if !self.is_storable(profile) {
             return Ok(None);
         }
         let draft = &mut self.draft;
         if profile.get_draft_status(&draft.id)?.is_none() {
-            draft.id = profile.find_draft_with_text(draft)?.unwrap_or(draft.id);
+            draft.id = find_copy(profile, draft)?.unwrap_or(draft.id);
         }
         let conflict = profile.save_edit(draft, Some(self.expected_version))?;
         if conflict.is_none() {
@@ -52,9 +56,12 @@ impl DraftEdit {
         Ok(conflict)
     }
 
-    /// Like [`Self::store_in`], and fails if another editor has made the send impossible.
+    /// Like [`Self::store_in`], and fails if another editor has made the send impossible. A new draft never
+    /// takes the id of a queued one, which must stay queued if this send is refused.
     pub fn store_before_send(&mut self, profile: &Profile) -> Result<(), CommandError> {
-        let conflict = self.store_in(profile).map_err(convert_error)?;
+        let conflict = self
+            .store_in(profile, Profile::find_unqueued_draft_with_text)
+            .map_err(convert_error)?;
         conflict.map_or(Ok(()), |conflict| Err(convert_error(conflict.cause)))
     }
 
@@ -104,7 +111,7 @@ pub fn keep_draft_after(
     profile: &Profile,
     mut edit: DraftEdit,
 ) -> CommandError {
-    let id = match edit.store_in(profile) {
+    let id = match edit.store_in(profile, Profile::find_draft_with_text) {
         Ok(None) if edit.is_storable(profile) => edit.draft.id,
         Err(ProfileError { kind: ProfileErrorKind::Locked, .. }) => edit.draft.id,
         Ok(Some(DraftConflict { copy_id: Some(copy_id), .. })) => copy_id,
@@ -123,4 +130,41 @@ pub fn keep_draft_after(
          [--edit]` sends it, and `qcf delete {id}` erases it."
     );
     CommandError { cause, ..error }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qcf_client::{
+        Client, Core, Network, Outcome, QueueState, Recipient, SendOptions,
+        transport::{Pooling, RelayTransport},
+    };
+
+    use super::*;
+
+    /// journal/bugs/fixed/client/last-206.md
+    #[tokio::test]
+    async fn refused_send_that_was_stored_before_its_warning_leaves_its_text_queued() {
+        let network =
+            Network::parse(include_str!("../../../../../../vectors/network.toml")).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::open(directory.path().join("profile"), None).unwrap();
+        let transport = Arc::new(RelayTransport::new(&[], Pooling::PerOperation));
+        let client =
+            Client::new(Core::new(network, transport, Default::default()), profile).unwrap();
+        let (profile, options) = (client.get_profile(), SendOptions::default());
+        let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
+        let create_draft = || Draft::new(recipient.clone(), "tip");
+        let queued_id = client.queue_draft(&create_draft(), &options).unwrap().draft_id;
+
+        let mut edits = [(); 2].map(|()| DraftEdit::from(create_draft()));
+        for edit in &mut edits {
+            assert!(edit.store_before_send(profile).is_ok());
+        }
+        assert_eq!(edits[0].draft.id, edits[1].draft.id);
+        let report = client.send_with_options(&edits[0].draft, &options, async {}).await.unwrap();
+        assert!(matches!(report.outcome, Outcome::Refused(_)), "{report:?}");
+        assert_eq!(profile.get_queue_state(&queued_id).unwrap(), Some(QueueState::Waiting));
+    }
 }
