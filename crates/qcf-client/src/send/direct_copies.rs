@@ -7,9 +7,20 @@ use qcf_protocol::Digest;
 
 use super::{Draft, QueueState, SendStatus};
 use crate::{
-    InputError,
+    InputError, Profile, ProfileError,
     profile::{StorageResult, Transaction},
 };
+
+impl Profile {
+    /// Returns whether a note with the recipient and the text of `draft` is queued, or is an unconfirmed
+    /// upload of a sync. It can arrive although a direct send of `draft` was refused.
+    pub fn has_queued_copy(&self, draft: &Draft) -> Result<bool, ProfileError> {
+        self.read(|transaction| {
+            let drafts = [transaction.list_queued_drafts()?, transaction.list_uploading_drafts()?];
+            Ok(drafts.iter().flatten().any(|it| it.has_same_text(draft)))
+        })
+    }
+}
 
 impl Transaction<'_> {
     /// Returns whether a direct send of the text of `draft` is running or unconfirmed.

@@ -58,10 +58,12 @@ pub fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
     if is_waiting { options } else { options.without_waiting() }
 }
 
-/// `codename` is that of a temporary profile, which keeps no draft and no outbox.
+/// `codename` is that of a temporary profile, which keeps no draft and no outbox. `has_queued_copy` says
+/// whether the queue holds the text of `draft`.
 pub fn create_report(
     report: &SendReport,
     draft: &Draft,
+    has_queued_copy: bool,
     codename: Option<&str>,
     network: &Network,
 ) -> Report {
@@ -88,6 +90,11 @@ pub fn create_report(
             "Saved for {recipient}: {}\n  {}",
             describe_receipt(receipt),
             describe_outcome(report, network)
+        ),
+        Outcome::Refused(refusal) if has_queued_copy => format!(
+            "Refused. {}\nCause: {refusal}.\nThe same note is still queued, so `qcf sync` can deliver it to \
+             {recipient}. `qcf outbox` shows it.",
+            describe_refusal(refusal)
         ),
         Outcome::Refused(refusal) if codename.is_some() => format!(
             "Refused. {}\nCause: {refusal}.\nNothing will reach {recipient}, so it is safe to send again.",
@@ -217,6 +224,28 @@ mod tests {
 
     use super::*;
 
+    /// journal/bugs/fixed/client/last-208.md
+    #[tokio::test]
+    async fn refusal_says_that_nothing_arrives_only_without_a_queued_copy() {
+        let network =
+            Network::parse(include_str!("../../../../../../vectors/network.toml")).unwrap();
+        let transport = std::sync::Arc::new(RelayTransport::new(&[], Pooling::PerOperation));
+        let core = qcf_client::Core::new(network.clone(), transport, Default::default());
+        let client = Client::new(core, Profile::open_temporary().unwrap()).unwrap();
+        let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
+        let options = SendOptions::default();
+        client.queue_draft(&Draft::new(recipient.clone(), "queued"), &options).unwrap();
+        for (note, expected_text) in
+            [("queued", "is still queued"), ("other", "Nothing will reach")]
+        {
+            let draft = Draft::new(recipient.clone(), note);
+            let report = client.send_with_options(&draft, &options, async {}).await.unwrap();
+            let has_queued_copy = client.get_profile().has_queued_copy(&draft).unwrap();
+            let output = create_report(&report, &draft, has_queued_copy, None, &network);
+            assert!(output.text.contains(expected_text), "{}", output.text);
+        }
+    }
+
     #[tokio::test]
     async fn saved_send_does_not_exit_with_0_unless_its_backup_is_saved_too() {
         let network =
@@ -235,7 +264,7 @@ mod tests {
         report.outcome = Outcome::Saved(Box::new(receipt));
         for (is_backed_up, expected) in [(false, Exit::Unknown), (true, Exit::Done)] {
             report.is_backed_up = Some(is_backed_up);
-            let output = create_report(&report, &draft, Some("words"), &network);
+            let output = create_report(&report, &draft, false, Some("words"), &network);
             let json: serde_json::Value = serde_json::from_str(&output.json).unwrap();
             assert_eq!((&json["outcome"], output.exit), (&json!("saved"), expected));
             assert_eq!(json["is_backed_up"], is_backed_up);
