@@ -215,3 +215,18 @@ async fn sync_in_the_same_slot_repeats_no_upload_after_an_unconfirmed_direct_sen
     assert_eq!(list_notes(&ada.fetch_fresh().await), [TEXT]);
     assert!(upload.is_confirmed && upload.possibly_lost_ids.len() == 1, "{upload:?}");
 }
+
+/// journal/bugs/open/client/last-207.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refused direct send has ended the queued note")]
+async fn queued_note_arrives_if_a_direct_send_that_runs_during_its_repeat_is_refused() {
+    let simulation = create_simulation();
+    let (ada, source, _) = queue_text(&simulation, true).await;
+    let claimed = source.claim_draft(create_draft(TEXT)).unwrap();
+    let (_, upload) = record_sync(&simulation, &source).await;
+    assert!(upload.is_confirmed, "{upload:?}");
+    drop(claimed);
+    empty_queue(&simulation, &source).await;
+    let message = "the refused direct send has ended the queued note";
+    assert_eq!(list_notes(&ada.fetch_fresh().await), [TEXT], "{message}");
+}
