@@ -67,7 +67,7 @@ impl Transaction<'_> {
         let (network, time_ms) =
             (terms.checkpoint.get_network(), terms.checkpoint.estimate_time_ms());
         let header = terms.checkpoint.get_mailbox_heads().checkpoint.get_header();
-        let first_period = header.get_first_period(&network.get_schedule());
+        let first_period = header.get_first_period(network.get_schedule());
         let is_retained = |pending: &PendingReceipt| {
             pending.load_submission().is_some_and(|it| it.get_first_slot().period >= first_period)
         };
