@@ -37,6 +37,8 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [server-mixing](decisions/server-mixing.md) | Mixing in the servers: where its state lives | Current |
 | [mixing-proofs](decisions/mixing-proofs.md) | The cryptography of mixing | Current, but its shuffle is superseded by [mixing-speed](decisions/mixing-speed.md) |
 | [mixing-speed](decisions/mixing-speed.md) | The speed of mixing | Current |
+| [weak-quorum](decisions/weak-quorum.md) | A starved server's vote | Current |
+| [argon2-library](decisions/argon2-library.md) | The library that computes the proof of work | Current |
 | [mixing-throughput](decisions/mixing-throughput.md) | The rate that concurrent batches sustain, and servers that lag | Current |
 | [mixing-beside-stalling-servers](decisions/mixing-beside-stalling-servers.md) | Mixing beside servers that stall | Current |
 | [mixing-evidence](decisions/mixing-evidence.md) | Who sent an invalid proof, and auditing a live batch | Current |
@@ -199,6 +201,7 @@ The current figures are in [docs/performance.md](../docs/performance.md).
 | [storm](measurements/storm.md) | Following the storm's bottleneck |
 | [sync-review](measurements/sync-review.md) | A review of the queue, the shape of a sync, deferred syncs and unlocked reads |
 | [upgrade-and-seizure-0.4](measurements/upgrade-and-seizure-0.4.md) | The upgrade from 0.3, the runbook for a seized server, and the scripts of earlier bugs |
+| [write-path](measurements/write-path.md) | A weak quorum, registrations and sustained sends at full size |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | Where the time goes at full size |
 
 ## Bugs

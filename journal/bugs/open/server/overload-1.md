@@ -21,4 +21,7 @@ That run also had a server that lost 58% of its time to its host, against 30% be
 
 **Options, not built.** Less work for each envelope on every server, of which Argon2 is the largest part. Fewer calls than the 9 of a send with 13 servers down. More cores, which was not measured.
 
+**Partly fixed.** With [cheaper checks](../../../decisions/argon2-library.md) and [evenly loaded mixers](../../../decisions/mixing-throughput.md), no send was refused in [either case](../../../measurements/write-path.md#sustained-sends).
+It stays open because no run has shown that delivery keeps up for longer than one batch takes.
+
 **Test.** None. It needs 40 machines.

@@ -19,3 +19,5 @@ With 13 down, a registration needs a code from every server. The likely cause is
 
 **Admission control.** Servers now refuse the same new registrations while their shares are behind, and the client reports that ([the decision](../../../decisions/registration-admission.md), with its runs).
 `overload_ends_the_registration_once_more_than_f_plus_one_servers_refuse` and `servers_refuse_the_same_new_registrations_and_no_later_step` test it. A registration still needs about 7.7 ms of cryptography on every server.
+
+[At full size](../../../measurements/write-path.md#registrations-beside-13-that-delay-or-forge-shares), about 130 a second finish while the load lasts, and at 300 a second the admitted ones wait for half a minute.
