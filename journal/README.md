@@ -185,6 +185,7 @@ The current figures are in [docs/performance.md](../docs/performance.md).
 |---|---|
 | [baseline](measurements/baseline.md) | The baseline, and first use through the CLI |
 | [checked-leads](measurements/checked-leads.md) | Checked leads |
+| [contradictions](measurements/contradictions.md) | 29 contradictions in the documents, and how each was settled |
 | [earlier-privacy-runs](measurements/earlier-privacy-runs.md) | Earlier privacy runs |
 | [growth](measurements/growth.md) | Ten times the backlog |
 | [handover](measurements/handover.md) | Replacing 13 of 40 servers under sends |
