@@ -18,7 +18,12 @@ mod mailbox_list;
 mod signed_data;
 mod wording;
 
-use std::{borrow::Borrow, cmp::Reverse, hash::Hash, time::Instant};
+use std::{
+    borrow::Borrow,
+    cmp::Reverse,
+    hash::Hash,
+    time::{Instant, SystemTime},
+};
 
 use mail_auth::{
     AuthenticatedMessage, DkimResult, Error, MessageAuthenticator, Parameters, ResolverCache, Txt,
@@ -45,6 +50,8 @@ const MAX_SIGNATURES: usize = 4;
 const MAX_KEYS: usize = 4;
 /// The names in `h=`. A signer that lists each of 30 headers twice has 60.
 const MAX_SIGNED_NAME_COUNT: usize = 128;
+/// A claim lasts for a day. The rest allows for wrong clocks.
+const MAX_SIGNATURE_AGE_S: u64 = 7 * 24 * 3600;
 /// Microsoft 365 does not sign `To`.
 const REQUIRED_HEADERS: [&str; 2] = ["from", "subject"];
 /// Headers that are kept although unsigned: verification needs them, and some large providers do
@@ -139,10 +146,14 @@ impl Verifier {
         for mut header in aligned.take(MAX_SIGNATURES) {
             // Failure reports and third-party signatures would query further DNS names.
             (header.header.r, header.header.atps) = (false, None);
-            let signed_names = header.header.h.clone();
+            let (signed_names, signing_time_s) = (header.header.h.clone(), header.header.t);
             message.dkim_headers = vec![header];
-            match self.verify_signature(&message).await {
-                Ok(()) => return Ok((remove_unsigned_headers(&message), signed_names)),
+            let result = self.verify_signature(&message).await.and_then(|()| {
+                let signed_message = remove_unsigned_headers(&message);
+                check_age(signing_time_s, &signed_message).map(|()| signed_message)
+            });
+            match result {
+                Ok(signed_message) => return Ok((signed_message, signed_names)),
                 Err(error) if !refusal.is_temporary() => refusal = error,
                 Err(_) => {}
             }
@@ -225,6 +236,18 @@ fn check_tags(header_value: &[u8], signature: &Signature) -> Result<(), ProofErr
         "x" if signature.x == 0 => Err(ProofError::ExpiredSignature),
         _ => Ok(()),
     })
+}
+
+/// A digest can name any future time, so only the time of the signature ends a proof that someone has kept.
+/// That is `signing_time_s`, the `t=` tag, or else the `Date` of `signed_message` if the tag is zero.
+fn check_age(signing_time_s: u64, signed_message: &[u8]) -> Result<(), ProofError> {
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let time_s = match signing_time_s {
+        0 => parse_date_s(signed_message).map(|it| u64::try_from(it).unwrap_or_default()),
+        time_s => Some(time_s),
+    };
+    let is_recent = time_s.is_none_or(|it| it.abs_diff(now_s) <= MAX_SIGNATURE_AGE_S);
+    is_recent.then_some(()).ok_or(ProofError::ExpiredSignature)
 }
 
 /// Splits a tag list (RFC 6376, 3.2) that has no white space.

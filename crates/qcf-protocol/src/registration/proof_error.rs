@@ -28,7 +28,9 @@ pub enum ProofError {
     UnsignedHeader,
     #[error("the DKIM signature uses SHA-1 or a test key; use the challenge proof")]
     WeakSignature,
-    #[error("the DKIM signature has expired; send the message again")]
+    #[error(
+        "the DKIM signature has expired, or the date of the message is wrong; send the message again"
+    )]
     ExpiredSignature,
     #[error(
         "the DKIM signature is invalid, so the message changed in transit; use the challenge proof"

@@ -1,4 +1,5 @@
 mod address_headers;
+mod age;
 mod costs;
 mod malleability;
 mod mutations;
