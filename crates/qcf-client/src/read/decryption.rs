@@ -184,11 +184,10 @@ impl TriedPage {
 
     /// Returns whether the result stands under the current `keys`.
     ///
-    /// A page from a download can be newer than the keys that were tried on it, and then hold the
-    /// reply to a request that a concurrent command has sent. A queued page is older than its keys.
+    /// A concurrent send, restore or registration may have added the key of one of its records.
     pub fn is_valid(&self, keys: &ProfileKeys) -> bool {
         let current_ids = keys.0.get(&self.page.mailbox.to_canonical()).map(|keys| &keys.ids);
-        self.update_index.is_none() || self.keys.as_ref().map(|keys| &keys.ids) == current_ids
+        self.keys.as_ref().map(|keys| &keys.ids) == current_ids
     }
 
     pub fn is_key_missing(&self) -> bool {

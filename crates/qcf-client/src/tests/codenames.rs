@@ -6,11 +6,12 @@ use qcf_protocol::{Layout, ReadRequest, Request, constants::MAX_MAILBOX_BITS};
 
 use super::{
     note_parts::create_long_text,
+    page_queue::download_without_decryption,
     pair::Pair,
     simulated_mixing::MixingBehavior,
     simulation::{Call, Simulation},
     threads::{exchange_note, list_thread_notes},
-    user::{DAY_MS, User, create_note, get_ada, get_bob, list_notes},
+    user::{DAY_MS, User, block_decryption, create_note, get_ada, get_bob, list_notes},
 };
 use crate::{Client, Codename, Digest, FetchOptions, Mailbox, Profile};
 
@@ -179,6 +180,41 @@ async fn request_that_joins_a_shared_mailbox_gets_its_earlier_reply_and_outlasts
     assert_eq!(list_notes(&device.fetch(&options).await.unwrap()), ["last"]);
     device.get_profile().delete(&ids[2]).unwrap();
     assert_eq!(device.get_profile().list_mailboxes().unwrap(), []);
+}
+
+/// journal/bugs/fixed/client/restore-keys-1.md. Its second half runs in real time, because virtual time stops
+/// while a blocking task runs.
+#[tokio::test]
+async fn restore_beside_a_decryption_with_earlier_keys_loses_no_reply() {
+    tokio::time::pause();
+    let (simulation, bob, source) = prepare_shared_mailbox(true).await;
+    let (codename, device) = (source.get_codename().await.unwrap(), User::new(&simulation));
+    for note in ["first", "second"] {
+        let _ = source.send_saved(&get_bob(), note).await;
+    }
+    device.restore_requests(&get_bob(), &codename).await.unwrap();
+    let id = source.send_saved(&get_bob(), "third").await.id.unwrap();
+    bob.fetch_fresh().await;
+    let _ = bob.reply(&id, &create_note("answer")).await.unwrap();
+    tokio::time::resume();
+    let options = FetchOptions::default();
+    download_without_decryption(&device.reopen(), &options).await;
+    let slow_client = device.reopen().with_thread_count(1);
+    let blocker = block_decryption(&slow_client);
+    let restore = async {
+        // The slow call has loaded the queued page and its keys once it has committed a download.
+        simulation.advance_time(1000);
+        let time_ms = simulation.lock().ledger.time_ms;
+        while device.get_profile().get_completeness().unwrap().latest_time_ms < Some(time_ms) {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+        device.restore_requests(&get_bob(), &codename).await.unwrap();
+        download_without_decryption(&device.reopen(), &options).await;
+        drop(blocker);
+    };
+    let ((), report) = tokio::join!(restore, slow_client.fetch(&options));
+    let reports = [report.unwrap(), device.fetch_fresh().await];
+    assert_eq!(Vec::from_iter(reports.iter().flat_map(list_notes)), ["answer"]);
 }
 
 /// journal/bugs/fixed/client/clients-202.md, journal/bugs/fixed/client/clients-205.md
