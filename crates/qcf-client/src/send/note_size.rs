@@ -94,10 +94,13 @@ impl NoteKind {
         match self {
             Self::RequestOrReply => EncodedNote::new(text, MAX_NOTE_SIZE, max_record_count),
             Self::Named { field_size } => EncodedNote::new(text, field_size, max_record_count),
-            // The tag of the answered reply gives way only if that saves a record.
-            Self::FollowUp => EncodedNote::new(text, MAX_TAGGED_NOTE_SIZE, 1)
-                .or_else(|_| EncodedNote::new(text, MAX_FOLLOW_UP_NOTE_SIZE, 1))
-                .or_else(|_| EncodedNote::new(text, MAX_TAGGED_NOTE_SIZE, max_record_count)),
+            // A text of this size always takes one record. Only one that does not compress at all loses the tag
+            // of the answered reply for that.
+            Self::FollowUp if text.len() <= MAX_FOLLOW_UP_NOTE_SIZE => {
+                EncodedNote::new(text, MAX_TAGGED_NOTE_SIZE, 1)
+                    .or_else(|_| EncodedNote::new(text, MAX_FOLLOW_UP_NOTE_SIZE, 1))
+            }
+            Self::FollowUp => EncodedNote::new(text, MAX_TAGGED_NOTE_SIZE, max_record_count),
         }
     }
 

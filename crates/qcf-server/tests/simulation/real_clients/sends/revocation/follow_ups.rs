@@ -114,9 +114,8 @@ fn only_the_answer_to_a_later_reply_proves_the_source_of_a_thread_that_a_revoked
     });
 }
 
-/// An expected failure: see journal/bugs/open/revocation/clients-206.md.
+/// journal/bugs/fixed/revocation/clients-206.md
 #[test]
-#[should_panic(expected = "the follow-up is unverified")]
 fn a_follow_up_that_fills_its_record_proves_its_source() {
     Setup::for_mixing(4).run(async |cluster| {
         let ((owner, _), source) = (register_device(cluster).await, cluster.create_user());
