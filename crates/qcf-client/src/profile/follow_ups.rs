@@ -83,6 +83,23 @@ impl Transaction<'_> {
         Ok(false)
     }
 
+    /// Returns those of `messages` that claim a thread, and lack an earlier request of it.
+    pub(crate) fn list_unproven_follow_ups(
+        &self,
+        messages: &[Message],
+    ) -> StorageResult<Vec<Digest>> {
+        let mut ids = Vec::new();
+        for message in messages.iter().filter(|it| !it.is_follow_up && !it.is_unverified_follow_up)
+        {
+            if let Some(entry) = self.get_inbox_entry(&message.id)?
+                && self.claims_thread(&entry)?
+            {
+                ids.push(message.id);
+            }
+        }
+        Ok(ids)
+    }
+
     pub(crate) fn has_request_of_thread(&self, thread_id: &Digest) -> StorageResult<bool> {
         Ok(self.find_first_request(thread_id)?.is_some())
     }

@@ -50,6 +50,6 @@ impl Client {
             .send_replace(None)
             .unwrap_or_else(|| SessionResult::new(Selection::All, first_mailbox));
         session.skipped_count += 1;
-        Ok(FetchReport::new(session, Summary { messages: Vec::new(), completeness, guard: None }))
+        Ok(FetchReport::new(session, Summary::without_messages(completeness)))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use qcf_protocol::{Network, registration::RevocationList};
+use qcf_protocol::{Digest, Network, registration::RevocationList};
 use tokio::sync::oneshot;
 
 use super::{
@@ -71,9 +71,18 @@ pub(super) struct CommitResult {
 pub(super) struct Summary {
     /// The messages that no call has reported yet.
     pub messages: Vec<Message>,
+    /// Those of `messages` that may follow up on a request in the address's other mailbox. Only a watch
+    /// gets them.
+    pub unproven_ids: Vec<Digest>,
     pub completeness: Completeness,
     /// Present if the commit has confirmed `messages`, and not only claimed them.
     pub guard: Option<ReportGuard>,
+}
+
+impl Summary {
+    pub fn without_messages(completeness: Completeness) -> Self {
+        Self { messages: Vec::new(), unproven_ids: Vec::new(), completeness, guard: None }
+    }
 }
 
 impl Commit {
@@ -197,7 +206,14 @@ impl Commit {
             Some(listing) => transaction.claim_messages(listing)?,
             None => Vec::new(),
         };
-        Ok(Summary { messages, completeness: transaction.get_completeness()?, guard: None })
+        let completeness = transaction.get_completeness()?;
+        let has_two_mailboxes =
+            completeness.mailboxes.iter().any(|it| matches!(it.mailbox, Mailbox::Desk(_)));
+        let unproven_ids = match self.summary_mode == SummaryMode::Always && has_two_mailboxes {
+            true => transaction.list_unproven_follow_ups(&messages)?,
+            false => Vec::new(),
+        };
+        Ok(Summary { messages, unproven_ids, completeness, guard: None })
     }
 }
 

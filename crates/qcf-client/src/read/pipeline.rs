@@ -250,7 +250,7 @@ impl<'a> Pipeline<'a> {
         }
         let mut summary = result.summary;
         if let (Consumer::Watch, Some(summary)) = (&self.consumer, &mut summary) {
-            self.open_downloads.retain_final_messages(&mut summary.messages);
+            self.open_downloads.retain_final_messages(summary);
         }
         Ok(summary)
     }

@@ -41,8 +41,9 @@ impl Preview {
             {
                 let DecryptedRecord { entry: Some(entry), part, .. } = decrypted? else { continue };
                 // Only a commit joins the parts of a note. What a revocation can change waits for the list of
-                // the fetch's last checkpoint.
+                // the fetch's last checkpoint, and a follow-up for the mailbox that may hold its request.
                 let is_final = !self.record_request(transaction, &entry.message)?
+                    && !transaction.claims_thread(&entry)?
                     && part.is_none()
                     && !entry.message.has_revocable_sender()
                     && !entry.message.has_revoked_keys;

@@ -245,11 +245,7 @@ impl Client {
                 continue;
             }
             for session in std::mem::take(&mut sessions).into_values() {
-                let summary = Summary {
-                    messages: Vec::new(),
-                    completeness: completeness.clone(),
-                    guard: None,
-                };
+                let summary = Summary::without_messages(completeness.clone());
                 (watch.on_event)(WatchEvent::Fetched(Box::new(FetchReport::new(session, summary))));
             }
         }

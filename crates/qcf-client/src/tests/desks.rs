@@ -13,7 +13,7 @@ use super::{
     simulation::{Behavior, Simulation},
     user::{DAY_MS, PERIOD_MS, User, create_note, get_ada, get_bob, list_notes},
 };
-use crate::{FetchOptions, FetchReport, Freshness, Mailbox, WarningCause, WatchEvent};
+use crate::{Digest, FetchOptions, FetchReport, Freshness, Mailbox, WarningCause, WatchEvent};
 
 const HOUR_MS: u64 = 3600 * 1000;
 const DESK_MAILBOX: u32 = 2;
@@ -273,11 +273,11 @@ async fn a_follow_up_is_recognized_across_a_listing_and_its_withdrawal() {
     }
 }
 
-/// journal/bugs/open/client/desk-107.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the watch listed a follow-up as a new request")]
-async fn a_watch_lists_a_follow_up_as_one_whichever_mailbox_it_polls_first() {
+/// Returns the id of a request in Ada's own mailbox, whose follow-up is in the desk mailbox.
+/// `record_count` other records precede the request.
+async fn create_thread_across_listing(record_count: usize) -> (Arc<Simulation>, Digest) {
     let simulation = create_simulation();
+    simulation.add_invalid_records(simulation.get_log(&get_ada()), record_count);
     let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
     let id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
     ada.fetch_fresh().await;
@@ -285,11 +285,58 @@ async fn a_watch_lists_a_follow_up_as_one_whichever_mailbox_it_polls_first() {
     let reply_id = source.fetch_fresh().await.messages[0].id;
     set_listed(&simulation, true);
     let _ = source.reply(&reply_id, &create_note("an insider")).await.unwrap();
+    (simulation, id)
+}
+
+/// Returns a device of Ada that knows her listing.
+fn register_device(simulation: &Arc<Simulation>) -> User {
+    let (device, credential) = (User::new(simulation), simulation.issue_credential(&get_ada()));
+    let network = simulation.lock().ledger.network.clone();
+    device.get_profile().store_credential(&network, &credential).unwrap();
+    device
+}
+
+/// journal/bugs/fixed/client/desk-107.md
+#[tokio::test(start_paused = true)]
+async fn a_listener_gets_a_follow_up_as_one_whichever_mailbox_arrives_first() {
+    let (simulation, id) = create_thread_across_listing(2000).await;
+    simulation.lock().bytes_per_s = Some(100_000);
+    for _ in 0..8 {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let options = FetchOptions::default().with_message_listener(move |messages| {
+            messages.iter().for_each(|it| sender.send((it.id, it.is_follow_up)).unwrap())
+        });
+        register_device(&simulation).fetch(&options).await.unwrap();
+        let flags = Vec::from_iter(receiver.try_iter().filter(|it| it.0 != id).map(|it| it.1));
+        assert_eq!(flags, [true]);
+    }
+}
+
+/// journal/bugs/fixed/client/desk-107.md
+#[tokio::test(start_paused = true)]
+async fn a_watch_lists_a_follow_up_whose_request_is_in_neither_mailbox_as_a_new_request() {
+    let (simulation, id) = create_thread_across_listing(0).await;
+    let device = register_device(&simulation);
+    device.fetch(&FetchOptions::default().with_mailbox(Mailbox::Own)).await.unwrap();
+    device.get_profile().delete(&id).unwrap();
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let watch = device.watch(Duration::from_secs(60), |event| {
+        let WatchEvent::Messages(messages) = event else { return };
+        messages.into_iter().for_each(|it| sender.send((it.note, it.is_follow_up)).unwrap());
+    });
+    let message = tokio::select! {
+        Err(error) = watch => panic!("{error}"),
+        message = tokio::time::timeout(Duration::from_secs(3600), receiver.recv()) => message,
+    };
+    assert_eq!(message, Ok(Some(("an insider".to_owned(), false))));
+}
+
+/// journal/bugs/fixed/client/desk-107.md
+#[tokio::test(start_paused = true)]
+async fn a_watch_lists_a_follow_up_as_one_whichever_mailbox_it_polls_first() {
+    let (simulation, id) = create_thread_across_listing(0).await;
     for _ in 0..32 {
-        let device = User::new(&simulation);
-        let credential = simulation.issue_credential(&get_ada());
-        let network = simulation.lock().ledger.network.clone();
-        device.get_profile().store_credential(&network, &credential).unwrap();
+        let device = register_device(&simulation);
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
         let watch = device.watch(Duration::from_secs(60), |event| {
             let WatchEvent::Messages(messages) = event else { return };
