@@ -57,9 +57,6 @@ A model-run test of the command line, the page and the bindings saw these. None 
 | A relay's pings may measure a sync's work window; a relay may swallow only uploads; a liar may claim a manifest's end one part off | By reading |
 | A lying server may recognize the first read of a replaced mailbox by its start time | By reading |
 | A relay that delays the shared download of revocations may link a watch's mailboxes | By reading |
-| A watch whose download ends stale at a lagging server prints a revoked sender as verified, and never corrects that | By reading |
-| A revocation of 0dcaf61f that stopped after its block, and that an ordinary `register` finishes, still uses the stored key | By reading. An earlier copy of the profile would get the same keys |
-| A queued page of a shared mailbox may be tried with old keys while a restore adds a request | By reading |
 | `release_held_pages` moves up to 1 GiB in one transaction, and each new list of revocations scans all requests in one | By reading. Either may exceed a time budget |
 | A sync that lacks 19 kB of revocations used 105 kB more at 32 kbit/s | Seen once |
 | The page's entry of an abandoned note says that it can be sent again, and has no button for that | Seen once |

@@ -6,6 +6,9 @@ Suspicions from model-run tests and readings, with what became of each. An id na
 
 | Lead | Result |
 |---|---|
+| A queued page is tried with old keys while a restore adds a request | restore-keys-1 |
+| A watch whose download ends stale prints a revoked sender as verified | True by reading, and unchanged. The request was saved before the revocation, so a timely poll would have printed the same. The watch labels the download stale, and the inbox is corrected. Waiting for a fresh end would hide named requests for the length of an outage |
+| An ordinary `register` finishes a revocation of 0dcaf61f with its stored key | True by reading, and unchanged. A copy of that profile can finish it for a day whatever the original does, and could before the upgrade. A new `--revoke-others` cuts it off |
 | A cancelled `set_passphrase` takes effect | review-2 |
 | `check_integrity()` passes with a flipped bit in a block | client-2 |
 | A send that is cancelled at once leaves no draft | client-18 |

@@ -201,6 +201,17 @@ fn entries_of_strangers_never_keep_an_owner_from_revoking() {
     assert!(price.is_some(), "the owner cannot revoke");
 }
 
+/// journal/bugs/open/revocation/revoke-guess-1.md
+#[test]
+#[should_panic(expected = "the public list shows which address has registered")]
+fn the_list_does_not_tell_a_revoked_address_from_an_unregistered_one() {
+    let (test, mut list) = (create_network(), RevocationList::default());
+    apply_claim(&test, &mut list, &create_claim(LISTED, 1, None)).unwrap();
+    let [revoked, unregistered] = [LISTED, "eve@news.example"]
+        .map(|it| list.get_generation(&test.network, &Address::parse(it).unwrap()).is_some());
+    assert_eq!(revoked, unregistered, "the public list shows which address has registered");
+}
+
 #[test]
 fn delegation_needs_the_proof_key_and_after_the_block_a_certificate_of_the_same_claim() {
     let (test, claim) = (create_network(), create_claim(LISTED, 1, None));

@@ -45,5 +45,4 @@ It gives up 3: generations belong to mailboxes, and devices renew their keys wit
 Two other designs avoid the renewals, and replace more. In revocable identity-based encryption, senders encrypt to the address and the slot, and the servers publish key updates for the devices that are not revoked.
 That needs another scheme with larger records, and agreed state for each device. Or the servers compute the sender's encapsulation jointly, from a secret-shared address, which is a multi-party computation for each of 500 sends a second.
 
-**Test.** It has none of its own. `the_time_of_an_entry_does_not_show_the_client_that_made_it`, the expected failure of [revoke-relay-1](revoke-relay-1.md), finds the entry from the address and the public list alone.
-It would also pass if entries only appeared later.
+**Test.** `the_list_does_not_tell_a_revoked_address_from_an_unregistered_one` in `qcf-protocol` is expected to fail.
