@@ -26,7 +26,7 @@ copies are outvoted in some byte. Nobody is blamed for a bad copy, since a liar 
 
 An append that completes an extent reads it, so damage used to stop the commit path. The append now erases
 the nodes that it cannot compute, and the repair writes them. One case stays open: two sibling extents that are
-both damaged on every server when they complete each need the other's erased root.
+both damaged on every server when they complete each need the other's erased root, if their records have more than one flipped bit ([core-8](../bugs/fixed/server/core-8.md) fixed the rest).
 
 On Linux a partial write of a block first reads it, so a repair of one frame in a bad sector would fail with
 `EIO` for ever. The store overwrites the whole block first. This is tested against a model of that behaviour,

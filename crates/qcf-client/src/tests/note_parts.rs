@@ -211,3 +211,20 @@ async fn restore_brings_back_no_part_of_a_deleted_reply() {
     device.restore_requests(&get_bob(), &codename).await.unwrap();
     assert_eq!(list_notes(&device.fetch_fresh().await), [text]);
 }
+
+/// journal/bugs/open/client/parts-1.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another note has taken the first part")]
+async fn note_is_whole_although_another_holder_of_the_key_claims_its_first_part() {
+    let (pair, text) = (Pair::new(), create_long_text(500));
+    let mut writer = PartWriter::new(&text);
+    append_record(&pair, &writer.seal_request(&pair));
+    // Any device of Bob can compute this link.
+    let mut other_writer =
+        PartWriter { links: writer.links.clone(), ..PartWriter::new(&create_long_text(501)) };
+    append_record(&pair, &other_writer.seal_request(&pair));
+    append_record(&pair, &writer.seal_request(&pair));
+    let report = pair.bob.fetch_fresh().await;
+    assert_eq!(report.messages.len(), 2);
+    assert!(report.messages[1].note == text, "another note has taken the first part");
+}

@@ -157,3 +157,17 @@ async fn reply_before_midnight_is_read_although_its_request_expires_after_midnig
     simulation.add_cover(reply.log.unwrap(), 100);
     assert_eq!(list_notes(&source.fetch_fresh().await), ["answer"]);
 }
+
+/// journal/bugs/open/client/replywindow-1.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "ReplyTooLate")]
+async fn request_that_an_outage_delays_by_a_month_can_be_answered() {
+    let simulation = Simulation::new(4);
+    let reporter = User::register(&simulation, &get_ada());
+    let request =
+        simulation.create_record(|it| it.create_request(&get_ada(), &create_note("tip")).0);
+    simulation.advance_time(32 * DAY_MS);
+    simulation.lock().ledger.logs.entry(request.log).or_default().push(request.record);
+    let id = reporter.fetch_fresh().await.messages[0].id;
+    let _ = reporter.reply(&id, &create_note("answer")).await.unwrap();
+}
