@@ -3,10 +3,11 @@
 **How it showed.** The first case follows from the fix of [copy-1](../../fixed/client/copy-1.md). A model-run test of that fix showed the second,
 as queue-202: the reporter got the note twice.
 
-**Cause.** A profile recognizes a copy by the identity of its file and by a counter in the file's extended attributes. Three copies lack both signs:
+**Cause.** A profile recognizes a copy by the identity of its file and by a counter in the file's extended attributes. These copies lack both signs:
 
 - a snapshot of the file system or of a virtual machine, which restores both;
 - a backup that overwrites the file and its extended attributes, as `rsync -X --inplace` did in queue-208, or on a file system without them;
+- where files have no creation time, a backup that is restored with its extended attributes to the same inode;
 - a backup that 0dcaf61f wrote, which has recorded no identity, and is restored as a new file.
 
 If the copy also has stored work that is still valid, its envelope repeats a secret.
