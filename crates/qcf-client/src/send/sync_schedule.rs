@@ -66,11 +66,13 @@ impl PauseInputs {
         let spare_time = spare_time - extra_commit_time;
         let commit_time = MIN_COMMIT_TIME + extra_commit_time;
         let create_schedule = |upload_time: Instant| {
-            // A work window, or a slow link's downloads, would use up the step's whole timeout.
+            // A work window, or a slow link's downloads, would use up the step's whole timeout. A slow
+            // disk's pause does not count either.
             let has_long_pause =
                 upload_time > start + MIN_WORK_WINDOW + commit_time || has_slow_link(operation);
-            let step_end =
-                if has_long_pause { upload_time } else { terms_time } + operation.get_timeout();
+            let step_start =
+                if has_long_pause { upload_time } else { terms_time + extra_commit_time };
+            let step_end = step_start + operation.get_timeout();
             // The other half of the budget is for manifests and work.
             let wait_start = upload_time + excess;
             let duration = ((deadline - wait_start) / 2).min(step_end - wait_start);

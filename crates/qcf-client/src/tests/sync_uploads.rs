@@ -247,6 +247,21 @@ async fn device_whose_commits_take_3_s_sends_once_a_sync_has_measured_that() {
     }
 }
 
+/// journal/bugs/fixed/client/speed-303.md
+#[tokio::test(start_paused = true)]
+async fn slow_disk_does_not_shorten_the_hold_of_an_upload() {
+    let simulation = create_simulation();
+    let [_, source] = create_reader_and_source(&simulation).await;
+    simulation.lock().link_delay = Duration::from_millis(400);
+    let mut holds_ms = Vec::new();
+    for duration_ms in [0, 2000, 5000] {
+        source.get_profile().write(|it| it.put(&CommitDuration(duration_ms))).unwrap();
+        sync_later(&simulation, &source).await;
+        holds_ms.push(find_upload(&simulation.take_calls()).hold_ms);
+    }
+    assert_eq!(holds_ms, [holds_ms[0]; 3]);
+}
+
 /// journal/bugs/fixed/server/refuse-1.md
 #[tokio::test(start_paused = true)]
 async fn note_stays_queued_while_the_backlog_is_full_and_needs_no_manifest() {
