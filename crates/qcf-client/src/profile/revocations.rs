@@ -180,7 +180,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the latest generation that the profile has known its address to have.
-    pub(super) fn get_last_generation(&self) -> StorageResult<Option<Generation>> {
+    pub(crate) fn get_last_generation(&self) -> StorageResult<Option<Generation>> {
         Ok(self.get_address_generation()?.or(self.get::<LastGeneration>(&())?.map(|it| it.0)))
     }
 

@@ -70,7 +70,8 @@ impl Transaction<'_> {
     }
 
     /// Moves the held pages to the page queue, unless the device is revoked. A period that the servers had
-    /// deleted before the latest registration has no new key, and gets a warning instead.
+    /// deleted before the latest registration has no new key, and gets a warning instead. So does every period
+    /// if the revocation's entry has ended without a registration.
     pub(in crate::read) fn release_held_pages(&self, network: &Network) -> StorageResult<()> {
         let Some(held) = self.get::<HeldPages>(&())? else { return Ok(()) };
         let (None, Some(identity)) = (self.find_own_revocation()?, self.get::<Identity>(&())?)
@@ -78,7 +79,10 @@ impl Transaction<'_> {
             return Ok(());
         };
         let claim = identity.certificate.get_claim(&identity.address);
-        let first_key_period = claim.get_first_key_period(network);
+        let first_key_period = match self.get_last_generation()? {
+            Some(it) if it.revokes(claim.get_key_generation(), claim.time_s) => u32::MAX,
+            _ => claim.get_first_key_period(network),
+        };
         for &period in held.periods.range(..first_key_period) {
             let (cause, schedule) = (WarningCause::Deleted, network.get_schedule());
             self.add_warning(Mailbox::Own, cause, period..period + 1, schedule)?;
@@ -108,5 +112,48 @@ impl Transaction<'_> {
         }
         let Some(held) = self.get::<HeldPages>(&())? else { return Ok(None) };
         Ok(held.periods.range(self.get_first_retained_period()?..).next().copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::{
+        Record,
+        registration::{AddressDigests, Generation, RevocationEntry, RevocationList, to_seconds},
+    };
+
+    use super::*;
+    use crate::tests::{
+        simulation::Simulation,
+        user::{User, get_ada, get_bob},
+    };
+
+    /// journal/bugs/fixed/revocation/held-301.md
+    #[tokio::test(start_paused = true)]
+    async fn held_pages_get_a_warning_when_the_revocation_ends_without_a_registration() {
+        let simulation = Simulation::new(4);
+        let (ada, network) = (User::register(&simulation, &get_ada()), &simulation.initial_network);
+        let generation =
+            Generation { time_s: to_seconds(simulation.lock().ledger.time_ms), nonce: 1 };
+        let (profile, core) = (ada.get_profile(), ada.get_core());
+        let store_list = |addresses: &[_]| {
+            let mut list = RevocationList::default();
+            for address in addresses {
+                let digest = AddressDigests::new(network, address).address;
+                list.push_entry(RevocationEntry::new(&digest, generation));
+            }
+            core.adopt_revocations(list);
+            profile
+                .write(|it| it.merge_revocations(core).and(it.release_held_pages(network)))
+                .unwrap();
+            profile.get_completeness().unwrap().list_missed_periods()
+        };
+        assert_eq!(store_list(&[get_ada()]), []);
+        let (log, records) = (simulation.get_log(&get_ada()), vec![Record([0; RECORD_SIZE])]);
+        let page = QueuedPage { mailbox: Mailbox::Own, log, start: 0, records };
+        let allowance = profile.get_snapshot().unwrap().get_queue_allowance(0, false);
+        profile.write(|it| it.hold_page(&page, allowance)).unwrap();
+        assert_eq!(profile.read(|it| it.count_held_records()).unwrap(), 1);
+        assert_eq!(store_list(&[get_bob(), get_bob()]), [log.period]);
     }
 }
