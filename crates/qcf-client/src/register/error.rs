@@ -74,6 +74,12 @@ pub enum RegisterError {
          your mail"
     )]
     Superseded,
+    /// Nobody has revoked: the entry of the address's last revocation has left the list.
+    #[error(
+        "an earlier revocation of this address has expired meanwhile, so the codes or the email of this \
+         registration no longer count"
+    )]
+    GenerationExpired,
     /// No device is revoked.
     #[error("no device was revoked: {0}")]
     RevocationRefused(RevocationError),

@@ -75,6 +75,19 @@ pub(super) fn is_pending(claim: &Claim, network: &Network, revocations: &Revocat
         && revocations.get_generation(network, &claim.address) != claim.get_key_generation()
 }
 
+/// Checks that the servers still take `claim` under `revocations`.
+fn check_generation(
+    claim: &Claim,
+    network: &Network,
+    revocations: &RevocationList,
+) -> Result<(), RegisterError> {
+    match revocations.get_generation(network, &claim.address) {
+        _ if revocations.is_claim_current(network, claim) => Ok(()),
+        Some(_) => Err(RegisterError::Superseded),
+        None => Err(RegisterError::GenerationExpired),
+    }
+}
+
 /// Returns the generations whose keys `claim` earns, once any revocation of it has applied.
 pub(super) fn list_history(
     claim: &Claim,
@@ -146,8 +159,39 @@ impl Session<'_> {
     }
 
     fn adopt_revocations(&self, list: RevocationList) -> Result<(), RegisterError> {
-        let is_current = list.is_claim_current(&self.network, &self.claim);
+        let result = check_generation(&self.claim, &self.network, &list);
         self.state.send_modify(|state| state.revocations = list);
-        is_current.then_some(()).ok_or(RegisterError::Superseded)
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_protocol::registration::RevocationEntry;
+
+    use super::*;
+    use crate::tests::{simulation::Simulation, user::get_ada};
+
+    /// journal/bugs/fixed/revocation/tools-311.md
+    #[test]
+    fn only_another_generation_is_reported_as_a_revocation() {
+        let simulation = Simulation::new(4);
+        let (network, address) = (&simulation.initial_network, get_ada());
+        let mut claim = simulation.issue_credential(&address).certificate.get_claim(&address);
+        let [first, second] = [1, 2].map(|nonce| Generation { time_s: claim.time_s, nonce });
+        claim.scope.generation = Some(first);
+        let results = [Some(first), Some(second), None].map(|generation| {
+            let (mut list, digest) =
+                (RevocationList::default(), AddressDigests::new(network, &address).address);
+            generation
+                .into_iter()
+                .for_each(|it| list.push_entry(RevocationEntry::new(&digest, it)));
+            check_generation(&claim, network, &list)
+        });
+        use RegisterError::*;
+        assert!(
+            matches!(results, [Ok(()), Err(Superseded), Err(GenerationExpired)]),
+            "{results:?}"
+        );
     }
 }

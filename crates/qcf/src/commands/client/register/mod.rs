@@ -200,7 +200,7 @@ fn add_advice(error: Error) -> CommandError {
         Error::Register(error @ RegisterError::UnconfirmedRevocation) => {
             (error, Exit::BadInput, "Pass --revoke-others or --restart.")
         }
-        Error::Register(error @ RegisterError::Superseded) => {
+        Error::Register(error @ (RegisterError::Superseded | RegisterError::GenerationExpired)) => {
             (error, Exit::Failed, "Run the command again to get new mails.")
         }
         Error::Register(error @ RegisterError::RevocationRefused(_)) => {
