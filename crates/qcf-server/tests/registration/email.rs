@@ -79,6 +79,16 @@ async fn replayed_email_earns_no_token() {
     assert_eq!(redeem(&claim, &message).await, Refused(Refusal::ClaimExpired));
 }
 
+/// journal/bugs/fixed/revocation/preempt-301.md
+#[tokio::test(flavor = "multi_thread")]
+async fn intake_that_has_a_revoking_email_earns_no_token_with_it() {
+    let fixture = Fixture::start(4).await;
+    let (mut claim, _) = fixture.create_claim(1);
+    claim.scope.is_revoking = true;
+    let step = Step::RedeemEmail(obtain_message(&fixture, &claim).await);
+    assert_eq!(fixture.call_registrar(3, &claim, step).await, Refused(Refusal::InvalidDelegation));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn colleague_who_names_the_claim_does_not_displace_its_email() {
     let fixture = Fixture::start(4).await;
