@@ -4,6 +4,7 @@ pub mod admin;
 pub mod config;
 pub mod cover;
 pub mod daemon;
+mod hedged_rng;
 mod hooks;
 mod ledger;
 mod process;

@@ -10,6 +10,7 @@ use qcf_protocol::{
 use subtle::ConstantTimeEq;
 
 use super::{Context, StepResult};
+use crate::hedged_rng::create_hedged_rng;
 
 /// Releases key shares and the sender token, for this server's own token and a saved notice. The
 /// cheap checks come first. `is_token_known` says that this process has issued the token for `claim`.
@@ -48,7 +49,9 @@ pub(super) fn release_shares(
     let mut shares = master_share.issue_key_shares_with_cache(&identities, &mut identity_cache);
     shares.extend(context.keys.signing_key.sign(&claim.encode_sender_message(network)).0);
     let info = ShareRequest::encode_sealing_info(network, claim, context.index);
-    let sealed = request.sealing_key.seal(&info, &shares, &mut rand::rng());
+    let (key, statement) = (&context.keys.signing_key, (request.sealing_key, &info, &identities));
+    let mut rng = create_hedged_rng(&mut rand::rng(), key, "qcf-v3-share-sealing", &statement);
+    let sealed = request.sealing_key.seal(&info, &shares, &mut rng);
     sealed.map(RegistrationResponse::Shares).map_err(|_| Refusal::InvalidSealingKey.into())
 }
 

@@ -21,6 +21,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use super::key_reload::{FIRST_RELOAD_DELAY, MAX_RELOAD_DELAY};
 use crate::{
+    hedged_rng::create_hedged_rng,
     hooks::{Hooks, MixingFault},
     ledger::{
         mixing::Hashed,
@@ -221,6 +222,10 @@ impl Resharer {
             MasterShare::from_bytes(&keys.share)?,
         );
         let member_keys = attempt.list_member_keys(current);
+        // Two proofs with the same seeds would hide different ones, and so reveal `share`.
+        let (label, statement) =
+            ("qcf-v3-reshare-dealing-secret", (attempt.reshare, dealer, &member_keys));
+        let rng = &mut create_hedged_rng(rng, &keys.signing_key, label, &statement);
         let mut dealing = attempt.reshare.create_dealing(dealer, &share, &member_keys, rng)?;
         if self.hooks.has_mixing_fault(MixingFault::InvalidDealing) {
             // One victim suffices, and is the case that only a proof reveals while it is absent.

@@ -21,6 +21,7 @@ use super::{
     workers::Priority,
 };
 use crate::{
+    hedged_rng::create_hedged_rng,
     hooks::MixingFault,
     ledger::mixing::{Dkg, Keys},
     replica::{Tip, evidence::Evidence},
@@ -100,7 +101,10 @@ impl Participation {
             return Ok(own);
         };
         let (context, own_index) = (dkg.create_context(&tip.network), membership.0);
+        let roster_keys = membership.1.clone();
         let generate = move |rng: &mut _| {
+            let (key, statement) = (&roster_keys.signing_key, (context, own_index));
+            let rng = &mut create_hedged_rng(rng, key, "qcf-v3-receiver-secret", &statement);
             let secret = ReceiverSecret::generate(rng);
             (secret.create_key(&context, own_index, rng), Arc::new(secret))
         };
@@ -134,9 +138,14 @@ impl Participation {
         let is_faulty = environment.hooks.has_mixing_fault(MixingFault::InvalidDealing);
         let victims = dkg.receivers.keys().filter(|&&server| is_faulty && server != own_index);
         let victims = Vec::from_iter(victims.copied());
-        let deal = move |rng: &mut _| match shares {
-            Some(shares) => protocol.deal_shares(&shares, &victims, rng),
-            None => protocol.deal_with_invalid_shares(own_index, &victims, rng),
+        let roster_keys = membership.1.clone();
+        let deal = move |rng: &mut _| {
+            let (key, statement) = (&roster_keys.signing_key, (protocol.get_digest(), own_index));
+            let rng = &mut create_hedged_rng(rng, key, "qcf-v3-mixing-dealing-secret", &statement);
+            match shares {
+                Some(shares) => protocol.deal_shares(&shares, &victims, rng),
+                None => protocol.deal_with_invalid_shares(own_index, &victims, rng),
+            }
         };
         let cost = DEALING_COST * dkg.receivers.len() as u32;
         let dealing = environment.compute(Priority::KeyGeneration, cost, deal).await??;
