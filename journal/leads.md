@@ -6,8 +6,6 @@ Suspicions from model-run tests and readings that nobody has tried yet. Some dat
 
 | Lead | What is known |
 |---|---|
-| A request for shares that is shed or cancelled loses its priority | `Registrar::run_step` redeems the token before the step runs, so the retry is a `RepeatedShares`, which anyone can fill and the backlog does not count. Restoring the token when the step is dropped would cover shedding only: a client retries after 6 s, while its cancelled step may still be queued |
-| Delegated tokens may evict honest ones and turn off the admission control of registrations | One code for a revoking claim earns a token for any device key, and `IssuedTokens` holds 65,536. Their share requests enter `Stage::Shares`, fail in microseconds and lower `mean_duration`. A fix would record one delegated token for each proof claim, and average only the steps that release shares |
 | IMAP: other responses that imap-proto cannot parse (mail-10: a keyword with `%`, no IMAP4rev1) | Not tried, and unchanged |
 | The STARTTLS certificate is read only at the start | Not run, and unchanged: registration.md says to restart after a renewal |
 | A one-email proof below 32 kbit/s that needs attestations, or that arrives before the first polls | Not run on real processes. It still downloads several copies, and may time out. No promise covers that rate |

@@ -11,6 +11,8 @@ mod intake;
 mod issued_tokens;
 mod shares;
 mod step_pool;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{
     Arc,
@@ -37,7 +39,7 @@ use self::{
     challenge::Challenger,
     email::EmailVerifier,
     intake::ProofStore,
-    issued_tokens::IssuedTokens,
+    issued_tokens::{IssuedTokens, TokenId},
     step_pool::{Stage, StepPool},
 };
 
@@ -156,14 +158,13 @@ impl Registrar {
             return Err(Refusal::OtherGeneration.into());
         }
         let state = self.0.clone();
-        let proof_claim =
-            delegation.as_ref().map_or_else(|| claim.clone(), |it| it.get_proof_claim(&claim));
+        let proof_claim = get_proof_claim(&claim, delegation.as_deref());
         match step {
             Step::Challenge(work) => {
                 let backlog = state.step_pool.estimate_backlog();
                 let send_code =
                     move || state.challenger.send_code(&proof_claim, &work, backlog, &context);
-                self.run_on_step_pool(Stage::Challenge, send_code).await
+                self.0.step_pool.run(Stage::Challenge, None, send_code).await
             }
             Step::RedeemCode(candidates) => {
                 state.challenger.check_code(&proof_claim, &candidates, &context)?;
@@ -180,19 +181,21 @@ impl Registrar {
                 self.issue_token(claim, delegation, context).await
             }
             Step::CollectShares(request) => {
-                let is_token_known =
-                    state.issued_tokens.redeem_token(&context.network, &claim, &request.token);
-                let stage = if is_token_known { Stage::Shares } else { Stage::RepeatedShares };
+                let token = state.issued_tokens.find_unspent_token(
+                    &context.network,
+                    &claim,
+                    &request.token,
+                );
                 let release = move || {
                     shares::release_shares(
                         &claim,
                         &request,
-                        is_token_known,
+                        token.is_some(),
                         &context,
                         &state.checkpoints,
                     )
                 };
-                let response = self.run_on_step_pool(stage, release).await?;
+                let response = self.run_share_step(token, release).await?;
                 self.0.registration_count.fetch_add(1, Ordering::Relaxed);
                 Ok(response)
             }
@@ -212,23 +215,36 @@ impl Registrar {
     ) -> StepResult {
         let state = self.0.clone();
         let sign_token = move || {
-            if let Some(delegation) = delegation {
+            if let Some(delegation) = &delegation {
                 delegation.verify(&context.network, &context.revocations, &claim)?;
             }
+            let proof_claim = get_proof_claim(&claim, delegation.as_deref());
             let token = context.sign_token(&claim);
-            state.issued_tokens.record_token(&context.network, &claim, &token);
+            state.issued_tokens.record_token(&context.network, &proof_claim, &claim, &token);
             Ok(RegistrationResponse::Token(token))
         };
-        self.run_on_step_pool(Stage::Token, sign_token).await
+        self.0.step_pool.run(Stage::Token, None, sign_token).await
     }
 
-    async fn run_on_step_pool(
+    /// `token` is spent only once `step` starts, so the retry of a shed or cancelled request keeps its priority.
+    async fn run_share_step(
         &self,
-        stage: Stage,
+        token: Option<TokenId>,
         step: impl FnOnce() -> StepResult + Send + 'static,
     ) -> StepResult {
-        self.0.step_pool.run(stage, step).await?
+        let (state, stage) =
+            (self.0.clone(), token.map_or(Stage::RepeatedShares, |_| Stage::Shares));
+        let step = move || {
+            token.into_iter().for_each(|id| state.issued_tokens.spend_token(id));
+            step()
+        };
+        self.0.step_pool.run(stage, token, step).await
     }
+}
+
+/// Returns the claim that the codes or the email must prove.
+fn get_proof_claim(claim: &Claim, delegation: Option<&Delegation>) -> Claim {
+    delegation.map_or_else(|| claim.clone(), |it| it.get_proof_claim(claim))
 }
 
 impl Context {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use qcf_io::panics::catch_panic;
 use qcf_protocol::Rejection;
 use tokio::sync::oneshot;
+
+use super::issued_tokens::TokenId;
 
 /// The mean duration of a stage follows about this many of its last steps.
 const AVERAGED_STEP_COUNT: u32 = 64;
@@ -22,7 +24,7 @@ const MAX_STEP_DURATION: Duration = Duration::from_millis(500);
 pub(super) enum Stage {
     Challenge,
     Token,
-    /// The first request for shares with a token that this process has issued.
+    /// A request for shares with a token that this process has issued, and for which no step has run.
     Shares,
     /// Any other request for shares. Anyone can send these without limit.
     RepeatedShares,
@@ -44,12 +46,18 @@ struct Queue {
     steps: VecDeque<QueuedStep>,
     /// The duration of its steps so far, divided by its weight.
     virtual_time: Duration,
-    /// It includes the time that other threads had the core.
+    /// Of the steps that succeeded. It includes the time that other threads had the core.
     mean_duration: Duration,
 }
 
-/// Returns false if the client has cancelled the step.
-type QueuedStep = Box<dyn FnOnce() -> bool + Send>;
+struct QueuedStep {
+    /// Returns whether the step has succeeded.
+    run: Box<dyn FnOnce() -> bool + Send>,
+    /// It has no strong reference once the client has cancelled the step.
+    caller: Weak<()>,
+    /// [`Stage::Shares`] holds at most one step for each token.
+    token: Option<TokenId>,
+}
 
 impl Stage {
     const ALL: [Self; 4] = [Self::Challenge, Self::Token, Self::Shares, Self::RepeatedShares];
@@ -71,26 +79,31 @@ impl Stage {
 impl StepPool {
     /// Runs `step` on a pool with one thread for each core. Its threads take the next step
     /// themselves, so no core idles while a task of the busy runtime waits to hand one over.
-    pub(super) async fn run<T: Send + 'static>(
+    pub(super) async fn run<T: Send + 'static, E: From<Rejection> + Send + 'static>(
         &self,
         stage: Stage,
-        step: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Rejection> {
-        let (reply, receiver) = oneshot::channel();
-        let step = move || {
-            let result = (!reply.is_closed()).then(|| catch_panic(step));
-            result.flatten().map(|result| reply.send(result)).is_some()
-        };
-        self.0.lock().push_step(stage, Box::new(step))?;
-        let queues = self.0.clone();
-        rayon::spawn_fifo(move || {
-            let Some((stage, step)) = queues.lock().pop_step() else { return };
-            let start = Instant::now();
-            if step() {
-                queues.lock().record_duration(stage, start.elapsed());
-            }
+        token: Option<TokenId>,
+        step: impl FnOnce() -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        let ((reply, receiver), caller) = (oneshot::channel(), Arc::new(()));
+        let run = Box::new(move || {
+            let result = catch_panic(step).unwrap_or_else(|| Err(Rejection::Unavailable.into()));
+            let is_success = result.is_ok();
+            _ = reply.send(result);
+            is_success
         });
-        receiver.await.map_err(|_| Rejection::Unavailable)
+        let step = QueuedStep { run, caller: Arc::downgrade(&caller), token };
+        if self.0.lock().push_step(stage, step)? {
+            let queues = self.0.clone();
+            rayon::spawn_fifo(move || {
+                let step = queues.lock().pop_step().filter(|(_, step)| !step.is_cancelled());
+                let Some((stage, step)) = step else { return };
+                let start = Instant::now();
+                let is_success = (step.run)();
+                queues.lock().record_duration(stage, start.elapsed(), is_success);
+            });
+        }
+        receiver.await.map_err(|_| Rejection::Unavailable)?
     }
 
     /// Returns how long all threads would need for the queued steps of [`Stage::Shares`].
@@ -102,14 +115,43 @@ impl StepPool {
     #[cfg(test)]
     pub(super) fn set_backlog(&self, backlog: Duration) {
         let queue = &mut self.0.lock().queues[Stage::Shares as usize];
-        queue.steps = [Box::new(|| true) as QueuedStep].into();
+        queue.steps = [QueuedStep::create_empty()].into();
         queue.mean_duration = backlog * rayon::current_num_threads() as u32;
         queue.virtual_time = Duration::MAX;
+    }
+
+    /// Replaces the steps of `stage` with `step_count` for which no thread starts, up to its limit.
+    #[cfg(test)]
+    pub(super) fn set_queue_length(&self, stage: Stage, step_count: usize) {
+        let steps =
+            (0..step_count.min(stage.get_max_queue_length())).map(|_| QueuedStep::create_empty());
+        self.0.lock().queues[stage as usize].steps = steps.collect();
+    }
+}
+
+impl QueuedStep {
+    fn is_cancelled(&self) -> bool {
+        self.caller.strong_count() == 0
+    }
+
+    #[cfg(test)]
+    fn create_empty() -> Self {
+        Self { run: Box::new(|| true), caller: Weak::new(), token: None }
     }
 }
 
 impl Queues {
-    fn push_step(&mut self, stage: Stage, step: QueuedStep) -> Result<(), Rejection> {
+    /// Returns false if `step` has replaced a cancelled one with its token, whose position it keeps.
+    fn push_step(&mut self, mut stage: Stage, step: QueuedStep) -> Result<bool, Rejection> {
+        let steps = &mut self.queues[stage as usize].steps;
+        match step.token.and_then(|token| steps.iter_mut().find(|it| it.token == Some(token))) {
+            Some(queued) if queued.is_cancelled() => {
+                *queued = step;
+                return Ok(false);
+            }
+            Some(_) => stage = Stage::RepeatedShares,
+            None => {}
+        }
         let queue = &mut self.queues[stage as usize];
         if queue.steps.len() >= stage.get_max_queue_length() {
             return Err(Rejection::Overloaded);
@@ -117,7 +159,7 @@ impl Queues {
         // An idle queue accumulates no credit.
         queue.virtual_time = queue.virtual_time.max(self.virtual_time);
         queue.steps.push_back(step);
-        Ok(())
+        Ok(true)
     }
 
     fn pop_step(&mut self) -> Option<(Stage, QueuedStep)> {
@@ -128,12 +170,15 @@ impl Queues {
         Some((stage, queue.steps.pop_front()?))
     }
 
-    fn record_duration(&mut self, stage: Stage, duration: Duration) {
+    fn record_duration(&mut self, stage: Stage, duration: Duration, is_success: bool) {
         let queue = &mut self.queues[stage as usize];
         let duration = duration.min(MAX_STEP_DURATION);
         queue.virtual_time += duration / stage.get_weight();
-        queue.mean_duration =
-            (queue.mean_duration * (AVERAGED_STEP_COUNT - 1) + duration) / AVERAGED_STEP_COUNT;
+        // A refusal takes microseconds, so a flood of them would hide the backlog.
+        if is_success {
+            queue.mean_duration =
+                (queue.mean_duration * (AVERAGED_STEP_COUNT - 1) + duration) / AVERAGED_STEP_COUNT;
+        }
     }
 
     fn estimate_backlog(&self, thread_count: usize) -> Duration {
@@ -159,8 +204,8 @@ mod tests {
         let closed_gate = gate.write();
         let start_step = |stage| {
             let (gate, sender) = (gate.clone(), sender.clone());
-            let step = move || sender.send(*gate.read()).is_ok();
-            let mut request = Box::pin(tokio::task::unconstrained(pool.run(stage, step)));
+            let step = move || Ok(sender.send(*gate.read()).is_ok());
+            let mut request = Box::pin(tokio::task::unconstrained(pool.run(stage, None, step)));
             (request.as_mut().now_or_never(), request)
         };
         // Each thread takes one of these, and waits at the gate.
@@ -185,7 +230,7 @@ mod tests {
     }
 
     fn fill_queue(queues: &mut Queues, stage: Stage) {
-        while queues.push_step(stage, Box::new(|| true)).is_ok() {}
+        while queues.push_step(stage, QueuedStep::create_empty()).is_ok() {}
     }
 
     /// Runs steps for a second while `stages` are full, and returns the count of each stage.
@@ -195,7 +240,7 @@ mod tests {
             stages.iter().for_each(|stage| fill_queue(queues, *stage));
             let (stage, _) = queues.pop_step().unwrap();
             let duration = Duration::from_micros([500, 250, 5000, 5000][stage as usize]);
-            queues.record_duration(stage, duration);
+            queues.record_duration(stage, duration, true);
             counts[stage as usize] += 1;
             time += duration;
         }
@@ -217,11 +262,24 @@ mod tests {
         let mut queues = Queues::default();
         for stage in [Stage::Challenge, Stage::Token, Stage::RepeatedShares, Stage::Shares] {
             assert_eq!(queues.estimate_backlog(4), Duration::ZERO);
-            (0..1000).for_each(|_| queues.record_duration(stage, Duration::from_millis(10)));
+            (0..1000).for_each(|_| queues.record_duration(stage, Duration::from_millis(10), true));
             fill_queue(&mut queues, stage);
         }
         assert_eq!(queues.estimate_backlog(4).as_millis() / 100, 51);
-        queues.record_duration(Stage::Shares, Duration::from_secs(600));
+        queues.record_duration(Stage::Shares, Duration::from_secs(600), true);
         assert!(queues.estimate_backlog(4) < Duration::from_secs(10));
+    }
+
+    #[tokio::test]
+    async fn refused_steps_leave_the_mean_duration_unchanged() {
+        let (pool, expected) = (StepPool::default(), Duration::from_millis(10));
+        pool.0.lock().queues[Stage::Shares as usize].mean_duration = expected;
+        let result = pool.run(Stage::Shares, None, || Err::<(), _>(Rejection::Invalid)).await;
+        assert_eq!(result, Err(Rejection::Invalid));
+        // The thread records the duration after the response, and then releases its reference.
+        while Arc::strong_count(&pool.0) > 1 {
+            std::thread::yield_now();
+        }
+        assert_eq!(pool.0.lock().queues[Stage::Shares as usize].mean_duration, expected);
     }
 }
