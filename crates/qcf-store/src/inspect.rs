@@ -2,12 +2,11 @@
 
 use std::{fs, io, path::Path};
 
-use qcf_protocol::archive::is_deleted;
-
 use crate::{
+    deletion_marks::read_retention,
     error::{Error, Result, WithPath},
     snapshot::Snapshot,
-    store::{DELETION_PREFIX, format_name},
+    store::format_name,
 };
 
 /// Returns the number of period files that the last snapshot in `directory` covers. Fails if one is
@@ -29,13 +28,11 @@ fn compare_with_snapshot(directory: &Path) -> Result<usize> {
         result => result.with_path(directory)?,
     };
     let mut periods = Snapshot::read_unlocked(directory)?.periods;
-    for entry in fs::read_dir(directory).with_path(directory)? {
-        let name = entry.with_path(directory)?.file_name();
-        let suffix = name.to_str().and_then(|name| name.strip_prefix(DELETION_PREFIX));
-        if let Some(first_period) = suffix.and_then(|suffix| suffix.parse().ok()) {
-            periods.retain(|&number, _| !is_deleted(number, first_period));
-        }
-    }
+    let entries = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let names =
+        entries.with_path(directory)?.into_iter().flat_map(|it| it.file_name().into_string());
+    let retention = read_retention(names);
+    periods.retain(|&number, _| !retention.is_deleted(number));
     for (&number, period) in &periods {
         let path = directory.join(format_name(number));
         let size = match fs::metadata(&path) {

@@ -6,6 +6,7 @@
 mod block_log;
 pub mod checksum;
 mod damage;
+mod deletion_marks;
 mod error;
 #[cfg(feature = "fault-injection")]
 pub mod fault_injection;

@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
 use qcf_protocol::{
-    Digest, Frontier, Head, LogId, Record, archive::is_deleted, merkle::list_proof_subtrees,
-    mixing::Retention,
+    Digest, Frontier, Head, LogId, Record, merkle::list_proof_subtrees, mixing::Retention,
 };
 
 use crate::{
     damage::{DamageCounts, DamageList, ExtentId},
+    deletion_marks::{self, read_retention},
     error::Result,
-    file::{DataFile, Directory},
+    file::Directory,
     layout::{EXTENT_RECORD_COUNT, Span},
     period::Period,
     scrubber::SCRUB_NAME,
@@ -21,8 +21,6 @@ use crate::{
 const PERIOD_PREFIX: &str = "period-";
 /// Names the unfinished copy of a period file.
 const COPY_PREFIX: &str = ".period-";
-/// Names an empty file whose number is the first retained period, if that is later than the snapshot's.
-pub(crate) const DELETION_PREFIX: &str = "deleted-before-";
 /// What the copy of a period file leaves free. A full disk would end the process, which holds the only descriptor.
 const COPY_RESERVE_SIZE: u64 = 256 << 20;
 /// No log is longer, since extent indexes have 32 bits.
@@ -61,17 +59,18 @@ impl Store {
         let damage = Arc::<DamageList>::default();
         let has_periods = !directory.list_numbers(PERIOD_PREFIX)?.is_empty();
         let snapshot = Snapshot::load(&directory, has_periods, &damage)?;
-        let first = directory.list_numbers(DELETION_PREFIX)?.pop().unwrap_or(0);
-        let (first, mut files) = (first.max(snapshot.first_period), BTreeMap::new());
-        let retained = snapshot.periods.iter().filter(|(number, _)| !is_deleted(**number, first));
+        let (mut retention, mut files) = (read_retention(directory.list_names()?), BTreeMap::new());
+        retention.first_period = retention.first_period.max(snapshot.first_period);
+        let retained =
+            snapshot.periods.iter().filter(|(number, _)| !retention.is_deleted(**number));
         for (&number, period) in retained {
             let path = directory.get_path(&format_name(number));
             files.insert(number, Arc::new(Period::open(path, number, period, damage.clone())?));
         }
         remove_period_files(&directory, |number| !files.contains_key(&number))?;
-        truncate_deletion_marks(&directory)?;
+        deletion_marks::truncate_marks(&directory)?;
         let metadata = snapshot.metadata.clone();
-        let periods = Periods { retention: first.into(), files }.into();
+        let periods = Periods { retention, files }.into();
         let (creation_lock, published) = (().into(), snapshot.into());
         Ok((Self { directory, damage, periods, creation_lock, published }, metadata))
     }
@@ -182,29 +181,27 @@ impl Store {
         published.metadata = Some(metadata.to_vec());
         self.publish(&mut published)?;
         remove_period_files(&self.directory, |number| retention.is_deleted(number))?;
-        let marks = self.directory.list_numbers(DELETION_PREFIX)?;
-        marks
-            .iter()
-            .try_for_each(|it| self.directory.remove_file(&format!("{DELETION_PREFIX}{it}")))
+        deletion_marks::remove_marks(&self.directory, retention)
     }
 
-    /// Durably deletes the periods before `first_period`, with their archives, and needs no free space
-    /// for that. The snapshot's metadata may then describe periods that the store lacks. Returns
-    /// whether it deleted a file.
-    pub fn delete_periods(&self, first_period: u32) -> Result<bool> {
-        let _guard = self.published.lock();
-        let is_obsolete = |number| is_deleted(number, first_period);
-        let numbers = self.directory.list_numbers(PERIOD_PREFIX)?;
-        let Some(number) = numbers.into_iter().find(|&number| is_obsolete(number)) else {
-            return Ok(false);
-        };
-        self.close_periods(first_period.into());
-        // Without this mark, the next start would take the missing files for damage.
-        let mark_name = format!("{DELETION_PREFIX}{first_period}");
-        self.directory.rename_file(&format_name(number), &mark_name)?;
-        self.directory.sync()?;
-        truncate_deletion_marks(&self.directory)?;
-        remove_period_files(&self.directory, is_obsolete).map(|()| true)
+    /// Durably deletes the tables that `retention` excludes, and needs no free space for that. The
+    /// snapshot's metadata may then describe tables that the store lacks. Returns whether it deleted a file.
+    pub fn delete_periods(&self, retention: impl Into<Retention>) -> Result<bool> {
+        let (_guard, mut has_deleted) = (self.published.lock(), false);
+        for (mark_name, retention) in deletion_marks::list_marks(retention.into()) {
+            let is_obsolete = |number| retention.is_deleted(number);
+            let numbers = self.directory.list_numbers(PERIOD_PREFIX)?;
+            let Some(number) = numbers.into_iter().find(|&number| is_obsolete(number)) else {
+                continue;
+            };
+            self.close_periods(retention);
+            self.directory.rename_file(&format_name(number), &mark_name)?;
+            self.directory.sync()?;
+            deletion_marks::truncate_marks(&self.directory)?;
+            remove_period_files(&self.directory, is_obsolete)?;
+            has_deleted = true;
+        }
+        Ok(has_deleted)
     }
 
     /// Repeats the last [`Self::snapshot`], if any, with the current lengths. A state transfer
@@ -360,12 +357,6 @@ fn remove_period_files(directory: &Directory, is_obsolete: impl Fn(u32) -> bool)
         }
     }
     Ok(())
-}
-
-fn truncate_deletion_marks(directory: &Directory) -> Result<()> {
-    directory.list_numbers(DELETION_PREFIX)?.into_iter().try_for_each(|number| {
-        DataFile::open(directory.get_path(&format!("{DELETION_PREFIX}{number}")))?.set_size(0)
-    })
 }
 
 pub(crate) fn format_name(period: u32) -> String {

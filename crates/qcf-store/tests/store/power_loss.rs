@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use qcf_protocol::{Record, merkle::compute_root};
+use qcf_protocol::{Record, merkle::compute_root, mixing::Retention};
 use qcf_store::{
     BlockLog, Result, Store,
     fault_injection::{FaultyDisk, PowerLoss},
@@ -229,4 +229,31 @@ fn a_full_disk_deletes_periods_and_opens_after_a_power_loss_at_any_step() {
             return;
         }
     }
+}
+
+#[test]
+fn a_full_disk_deletes_expired_envelopes_and_the_mark_outlasts_an_earlier_snapshot() {
+    const HOUR_MS: u64 = 3600 * 1000;
+    let (directory, records) = (tempdir().unwrap(), create_log(0, 0, 40));
+    // The tables of the envelopes of these hours.
+    let tables = [1, 2, 9].map(|hour| (1 << 29) | hour);
+    let retention = Retention { first_period: 0, expiry_cutoff_ms: 8 * HOUR_MS };
+    let disk = FaultyDisk::attach(&directory);
+    let (mut store, _) = Store::open(&directory).unwrap();
+    tables.iter().for_each(|&table| store.append(table, 0, 0, &records).unwrap());
+    store.snapshot(0, b"metadata").unwrap();
+    disk.set_full(true);
+    assert!(store.delete_periods(retention).unwrap());
+    disk.set_full(false);
+    for snapshot_retention in [Retention::default(), retention] {
+        drop(store);
+        assert_eq!(qcf_store::check_period_files(directory.path()).unwrap(), 1);
+        store = Store::open(&directory).unwrap().0;
+        assert_eq!(tables.map(|table| store.is_deleted(table)), [true, true, false]);
+        assert!(store.read_records(tables[2], 0, 0..40).unwrap() == Some(records.clone()));
+        store.snapshot(snapshot_retention, b"metadata").unwrap();
+    }
+    assert!(
+        !directory.path().join(format!("expired-before-{}", 8 * HOUR_MS)).try_exists().unwrap()
+    );
 }

@@ -12,7 +12,9 @@ use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qcf_consensus::Runtime;
-use qcf_protocol::{Block, Checkpoint, Head, LogId, Network, Page, PageRequest, codec::encode};
+use qcf_protocol::{
+    Block, Checkpoint, Head, LogId, Network, Page, PageRequest, codec::encode, mixing::Retention,
+};
 use qcf_store::{BlockLog, ScrubProgress, Store};
 use serde::{Deserialize, Serialize};
 
@@ -158,16 +160,24 @@ impl Disk {
         self.block_log.append(height, &encode(&(ENTRY_VERSION, entry)))
     }
 
-    /// Deletes the periods that have expired at the verified `checkpoint`, which may be ahead of the
+    /// Deletes the periods and envelopes that have expired at the verified `checkpoint`, which may be ahead of the
     /// committed state. It needs no free space.
     pub fn delete_expired_periods(
         &self,
         network: &Network,
         checkpoint: &Checkpoint,
     ) -> anyhow::Result<()> {
-        let first_period = checkpoint.header.get_first_period(network.get_schedule());
-        if self.store.delete_periods(first_period)? {
-            tracing::info!(first_period, "deleted the expired periods");
+        let (header, schedule) = (&checkpoint.header, network.get_schedule());
+        let first_period = header.get_first_period(schedule);
+        // An unfinished batch holds the delivery time back, and so keeps its envelopes.
+        let expiry_cutoff_ms =
+            schedule.get_expiry_cutoff_ms(header.time_ms).min(header.get_delivery_time_ms());
+        if self.store.delete_periods(Retention { first_period, expiry_cutoff_ms })? {
+            tracing::info!(
+                first_period,
+                expiry_cutoff_ms,
+                "deleted the expired periods and envelopes"
+            );
         }
         Ok(())
     }
