@@ -47,7 +47,6 @@ A model-run test of the command line, the page and the bindings saw these. None 
 | Lead | What is known |
 |---|---|
 | The executor on content whose signatures are unchecked | [core-201](bugs/fixed/server/core-201.md) was such a panic. A second reading found no other, and no fuzz target runs the executor |
-| Removing `data/mixing` under a running server ends it at its next batch | Seen once |
 | A pending handover holds back repairs and new mixing keys while someone submits it, and blocks keep taking sends | By reading |
 | `qcf status` and the alert rules count the holders of the latest mixing key only | By reading. An older key with too few holders refuses sends unnoticed |
 | A joining server repeats its dealings at each height, which may fill a slow link | By reading |

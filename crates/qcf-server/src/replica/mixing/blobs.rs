@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, Weak},
 };
 
 use bytes::Bytes;
@@ -35,7 +35,7 @@ pub struct BytesOwner<T>(pub T, pub fn(&T) -> &[u8]);
 #[derive(Default)]
 pub struct BlobStore {
     data_directory: PathBuf,
-    directory: OnceLock<Directory>,
+    directory: Mutex<Option<Arc<Directory>>>,
     /// The hop that produced each file.
     outputs: Mutex<BTreeMap<Digest, HopId>>,
     offered: Mutex<BTreeMap<Digest, Weak<Bytes>>>,
@@ -52,14 +52,12 @@ impl BlobStore {
 
     /// Creates the directory if needed, and checks the outputs in it.
     pub fn open(&self) -> Result<()> {
-        let directory =
-            Directory::open(&self.data_directory.join(DIRECTORY_NAME), &[OUTPUT_PREFIX])?;
+        let directory = self.open_directory()?;
         let parse_name = |name: &String| {
             borsh::from_slice(&hex::decode(name.strip_prefix(OUTPUT_PREFIX)?).ok()?).ok()
         };
         let outputs: Vec<(HopId, Digest)> =
             Vec::from_iter(directory.list_names()?.iter().filter_map(parse_name));
-        self.directory.get_or_init(|| directory);
         self.outputs.lock().extend(outputs.iter().map(|&(hop, digest)| (digest, hop)));
         outputs.iter().try_for_each(|(_, digest)| self.load_output(digest).map(drop))
     }
@@ -89,7 +87,17 @@ impl BlobStore {
         // A liar can repeat the output of another hop. The file must last for the later one.
         let known_hop = self.outputs.lock().get(&digest).copied();
         let hop = hop.max(known_hop.unwrap_or(hop));
-        self.get_directory().replace_files(&[&format_name(&hop, &digest)], output.as_bytes())?;
+        let directory = self.get_directory();
+        // Its outputs are then lost like damaged ones, which peers supply.
+        let directory = if directory.is_detached()? {
+            tracing::warn!(
+                "the directory {DIRECTORY_NAME} was removed or replaced; opening it again"
+            );
+            self.open_directory()?
+        } else {
+            directory
+        };
+        directory.replace_files(&[&format_name(&hop, &digest)], output.as_bytes())?;
         self.outputs.lock().insert(digest, hop);
         self.add_slice_digests(output);
         known_hop
@@ -166,8 +174,15 @@ impl BlobStore {
         self.outputs.lock().get(digest).map(|hop| format_name(hop, digest))
     }
 
-    fn get_directory(&self) -> &Directory {
-        self.directory.get().expect("the mixer opens the directory first")
+    fn open_directory(&self) -> Result<Arc<Directory>> {
+        let path = self.data_directory.join(DIRECTORY_NAME);
+        let directory = Arc::new(Directory::open(&path, &[OUTPUT_PREFIX])?);
+        *self.directory.lock() = Some(directory.clone());
+        Ok(directory)
+    }
+
+    fn get_directory(&self) -> Arc<Directory> {
+        self.directory.lock().clone().expect("the mixer opens the directory first")
     }
 }
 
@@ -202,6 +217,20 @@ mod tests {
     use qcf_protocol::mixing::BatchId;
 
     use super::*;
+
+    #[test]
+    fn output_is_saved_after_the_directory_was_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::new(directory.path());
+        store.open().unwrap();
+        let hop = HopId { batch: BatchId::default(), attempt: 0, index: 0 };
+        let [lost, output] = [0, 1].map(|byte| RowList::from_bytes(vec![byte; ROW_SIZE]).unwrap());
+        store.save_output(hop, &lost).unwrap();
+        std::fs::remove_dir_all(directory.path().join(DIRECTORY_NAME)).unwrap();
+        assert_eq!(store.load_output(&lost.get_digest()).unwrap(), None);
+        store.save_output(hop, &output).unwrap();
+        assert_eq!(store.load_output(&output.get_digest()).unwrap(), Some(output));
+    }
 
     /// Faulty authors can prove the same output for one hop, or repeat a hop's input as its output.
     #[test]
