@@ -217,12 +217,13 @@ impl KeyDirectory {
         Ok(())
     }
 
-    /// Fails if the server could not erase the files of a ceremony. It takes the owner of the identity
+    /// Fails if the server could not erase the files of a ceremony or a mixing key. It takes the owner of the identity
     /// key for the server's user, since the caller may be root.
     pub fn check_erasable(&self) -> Result<(), Error> {
         let path = self.path.join(IDENTITY_FILE);
         let user_id = fs::metadata(&path).map_err(Error::wrap_io(&path))?.uid();
-        check_erasable(&self.path.join(ROSTER_DIRECTORY), user_id)
+        check_erasable(&self.path.join(ROSTER_DIRECTORY), user_id)?;
+        check_erasable(&self.get_mixing_directory(), user_id)
     }
 
     /// Returns whether there are files of a reshare that has not applied in `config`.
@@ -236,7 +237,7 @@ impl KeyDirectory {
         let attempt_files = attempts.iter().flat_map(|(_, attempt)| attempt.list_files());
         let files = [IDENTITY_FILE, RESTORE_FILE].map(|name| self.get_file(name));
         let mut paths = Vec::new();
-        for file in files.into_iter().chain(attempt_files) {
+        for file in files.into_iter().chain(attempt_files).chain(self.list_share_files()?) {
             paths.extend(file.is_damaged()?.then(|| file.get_path().to_owned()));
         }
         Ok(paths)

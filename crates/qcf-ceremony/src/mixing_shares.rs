@@ -1,6 +1,6 @@
 //! A server's shares of the mixing keys: one file `mixing/NUMBER` for each key in use.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use qcf_io::files::{DurableFile, erase_path, list_directory};
 use qcf_mixnet::KeyShares;
@@ -27,19 +27,32 @@ impl KeyDirectory {
         let _lock = self.acquire_lock()?;
         let directory = self.get_mixing_directory();
         for path in list_directory(&directory).map_err(Error::wrap_io(&directory))? {
-            let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-            if number.is_none_or(&is_unused) {
+            if parse_key_number(&path).is_none_or(&is_unused) {
                 erase_path(&path).map_err(Error::wrap_io(&path))?;
             }
         }
         Ok(())
     }
 
+    pub(crate) fn list_share_files(&self) -> Result<Vec<DurableFile>, Error> {
+        let directory = self.get_mixing_directory();
+        let paths = list_directory(&directory).map_err(Error::wrap_io(&directory))?;
+        Ok(paths
+            .into_iter()
+            .filter(|it| parse_key_number(it).is_some())
+            .map(DurableFile::new)
+            .collect())
+    }
+
     fn get_shares_file(&self, key_number: u64) -> DurableFile {
         DurableFile::new(self.get_mixing_directory().join(key_number.to_string()))
     }
 
-    fn get_mixing_directory(&self) -> PathBuf {
+    pub(crate) fn get_mixing_directory(&self) -> PathBuf {
         self.path.join(MIXING_DIRECTORY)
     }
+}
+
+fn parse_key_number(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.parse().ok()
 }

@@ -2,9 +2,9 @@
 
 use std::{fs, io::Write, path::PathBuf, thread};
 
-use qcf_ceremony::Error;
+use qcf_ceremony::{Error, KeyDirectory};
 use qcf_crypto::hash::hash_parts;
-use qcf_io::files::PathKind;
+use qcf_io::files::{DurableFile, PathKind};
 use qcf_protocol::Roster;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
@@ -33,6 +33,26 @@ fn share_with_one_flipped_bit_is_used_kept_and_repaired() {
         server.keys.repair_files().unwrap();
         assert_eq!(fs::read(&path).unwrap(), content);
     }
+}
+
+#[test]
+fn shares_of_a_mixing_key_are_checked_and_repaired() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = KeyDirectory::create(directory.path()).unwrap();
+    let (path, target) = (directory.path().join("mixing/7"), directory.path().join("target"));
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    DurableFile::new(&path).write(&[7u8; 32]).unwrap();
+    let mut content = fs::read(&path).unwrap();
+    content[9] ^= 1;
+    fs::write(&path, &content).unwrap();
+    assert_eq!(keys.list_damaged_files().unwrap(), std::slice::from_ref(&path));
+    keys.repair_files().unwrap();
+    assert!(keys.list_damaged_files().unwrap().is_empty());
+
+    keys.check_erasable().unwrap();
+    fs::write(&target, "not a key file").unwrap();
+    std::os::unix::fs::symlink(&target, path.with_file_name("8")).unwrap();
+    assert_error(keys.check_erasable(), "the server cannot erase");
 }
 
 #[test]
