@@ -3,7 +3,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, BufWriter, Write},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -12,12 +12,13 @@ use std::{
 use anyhow::{Context, Result, bail};
 use borsh::BorshSerialize;
 use qcf_consensus::Runtime;
+use qcf_io::files::list_directory;
 use qcf_mixnet::{
     EncryptionKey, EnvelopeContext, HopContext, KEY_COUNT, RecordParts, RowList, ShuffleProof,
     SlicePlaintexts,
 };
 use qcf_protocol::{Digest, Signers, codec::encode, mixing::BatchId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Value, json};
 
 use super::{BLOB_PART_SIZE, Environment, audit_cache::Transcript};
@@ -25,6 +26,7 @@ use crate::replica::Tip;
 
 const DIRECTORY_NAME: &str = "mixing-export";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const WRITE_BUFFER_SIZE: usize = 64 << 10;
 
 /// The files of one export, which differ by their extension.
 pub struct ExportFiles(PathBuf);
@@ -62,7 +64,17 @@ impl ExportFiles {
         Self(data_directory.join(DIRECTORY_NAME).join(name.to_string()))
     }
 
-    /// The server removes it when it starts the export.
+    /// The server deletes the files of this export once the result is closed, as by the death of the command.
+    pub fn submit_request(&self, request: &ExportRequest) -> io::Result<File> {
+        // The server must see neither half of the request nor an unlocked one.
+        let temporary_path = self.0.with_extension("new");
+        let mut file = File::create(&temporary_path)?;
+        file.lock()?;
+        file.write_all(&serde_json::to_vec(request)?)?;
+        fs::rename(&temporary_path, self.get_request_path()).map(|()| file)
+    }
+
+    /// The server renames it when it starts the export.
     pub fn get_request_path(&self) -> PathBuf {
         self.0.with_extension("request")
     }
@@ -73,6 +85,23 @@ impl ExportFiles {
 
     pub fn get_result_path(&self) -> PathBuf {
         self.0.with_extension("result")
+    }
+
+    pub fn remove_all(&self) {
+        let request_paths = [self.get_request_path(), self.get_started_path()];
+        for path in [self.get_batch_path(), self.get_result_path()].into_iter().chain(request_paths)
+        {
+            _ = fs::remove_file(path);
+        }
+    }
+
+    fn get_started_path(&self) -> PathBuf {
+        self.0.with_extension("started")
+    }
+
+    fn is_abandoned(&self) -> bool {
+        let is_locked = |path| File::open(path).is_ok_and(|file| file.try_lock().is_err());
+        !is_locked(self.get_request_path()) && !is_locked(self.get_started_path())
     }
 }
 
@@ -106,22 +135,25 @@ pub async fn serve_exports<E: Runtime>(environment: Arc<Environment<E>>) -> Resu
     }
 }
 
-/// Also removes what interrupted commands have left, so that the directory holds one batch at most.
+/// Also removes what interrupted commands have left, since a batch holds envelopes.
 fn take_request(directory: &Path) -> Result<Option<(ExportFiles, ExportRequest)>> {
     fs::create_dir_all(directory)?;
-    let paths =
-        fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    let has_extension = |path: &Path, name| path.extension().is_some_and(|it| it == name);
-    let Some(path) = paths.iter().find(|path| has_extension(path, "request")) else {
-        return Ok(None);
-    };
-    let bytes = fs::read(path);
-    fs::remove_file(path)?;
-    for path in paths.iter().filter(|it| has_extension(it, "batch") || has_extension(it, "result"))
-    {
-        _ = fs::remove_file(path);
+    let mut requested = None;
+    for path in list_directory(directory)? {
+        let (extension, files) =
+            (path.extension().and_then(|it| it.to_str()), ExportFiles(path.clone()));
+        match extension {
+            // Its command may not have locked it yet.
+            Some("new") => {}
+            _ if files.is_abandoned() => files.remove_all(),
+            Some("request") => requested = Some(files),
+            _ => {}
+        }
     }
-    Ok(Some((ExportFiles(path.clone()), serde_json::from_slice(&bytes?)?)))
+    let Some(files) = requested else { return Ok(None) };
+    fs::rename(files.get_request_path(), files.get_started_path())?;
+    let request = serde_json::from_slice(&fs::read(files.get_started_path())?)?;
+    Ok(Some((files, request)))
 }
 
 async fn answer_request<E: Runtime>(
@@ -161,7 +193,7 @@ async fn answer_request<E: Runtime>(
 }
 
 impl<E: Runtime> Exporter<'_, E> {
-    /// It holds one hop's output in memory at a time.
+    /// It holds the envelopes, one hop's output or the plaintexts in memory, and the text of one row.
     async fn write_batch(&self, id: BatchId, transcript: Transcript) -> Result<ExportedBatch> {
         let Transcript { batch, key_set, hops, slices } = transcript;
         let (context, row_count) =
@@ -184,12 +216,13 @@ impl<E: Runtime> Exporter<'_, E> {
             envelope_count: batch.envelope_count,
             log_count: log_count.get(),
         };
-        let create_envelope_context = |submission| EnvelopeContext {
+        let key = EncryptionKey(key_set.commitments[0]);
+        let create_envelope_context = move |submission| EnvelopeContext {
             network_id: context.network_id,
-            key_number: batch.key_number,
+            key_number: context.key_number,
             slot: id.slot,
             submission,
-            key: EncryptionKey(key_set.commitments[0]),
+            key,
         };
         let header = json!({
             "key_set": to_hex(&*key_set),
@@ -197,15 +230,19 @@ impl<E: Runtime> Exporter<'_, E> {
             "batch_context": to_hex(&context),
             "cover_count": batch.slot.cover_count,
             "log_count": exported.log_count,
-            "envelope_contexts": list_hex(envelopes.iter().map(|it| create_envelope_context(it.submission_digest))),
-            "sealed_rows": list_hex(envelopes.iter().map(|it| &it.sealed)),
             "first_input_digest": exported.first_input_digest,
             "hop_count": statements.len(),
             "hop_contexts": list_hex(statements.iter().map(|it| HopContext { batch: context, hop: it.hop.index, author: it.author })),
             "hop_output_digests": list_hex(statements.iter().map(|it| it.output_digest)),
             "hop_proof_digests": list_hex(statements.iter().map(|it| it.proof_digest)),
         });
-        self.write_text(move || format!("[{}", header.to_string().trim_end_matches('}'))).await?;
+        let write_header = move |writer: &mut dyn Write| {
+            write!(writer, "[{}", header.to_string().trim_end_matches('}'))?;
+            let contexts = envelopes.iter().map(|it| create_envelope_context(it.submission_digest));
+            write_list(writer, "envelope_contexts", contexts.map(|it| to_hex(&it)))?;
+            write_list(writer, "sealed_rows", envelopes.iter().map(|it| to_hex(&it.sealed)))
+        };
+        self.write_text(write_header).await?;
         for (name, is_proof) in [("hop_outputs", false), ("hop_proofs", true)] {
             for (index, hop) in hops.iter().enumerate() {
                 let (digest, size, compute_digest): (_, _, fn(_) -> _) = match is_proof {
@@ -224,11 +261,15 @@ impl<E: Runtime> Exporter<'_, E> {
                     self.fetch_blob(hop.attestations.signers, digest, size, compute_digest).await;
                 let bytes = bytes.with_context(|| format!("cannot get item {index} of {name}"))?;
                 let prefix = if index == 0 { format!(",\"{name}\":[") } else { ",".to_owned() };
-                self.write_text(move || format!("{prefix}\"{}\"", to_hex(&bytes))).await?;
+                let write_item = move |writer: &mut dyn Write| {
+                    writer.write_all(prefix.as_bytes())?;
+                    write_hex_string(writer, &bytes)
+                };
+                self.write_text(write_item).await?;
             }
-            self.write_text(|| "]".to_owned()).await?;
+            self.write_text(|writer| writer.write_all(b"]")).await?;
         }
-        let (mut tables, mut lists) = (Vec::new(), Vec::new());
+        let mut decrypted_slices = Vec::new();
         for (index, slice) in slices {
             let row_count = batch.find_missing_slice(index).context("no such slice")?.len();
             let (digest, size) =
@@ -239,23 +280,28 @@ impl<E: Runtime> Exporter<'_, E> {
             let bytes = self.fetch_blob(slice.attesters, digest, size, compute_digest).await;
             let bytes =
                 bytes.with_context(|| format!("cannot get the plaintexts of slice {index}"))?;
-            lists.push(borsh::from_slice::<SlicePlaintexts>(&bytes)?);
-            tables.push(json!({
-                "slice_plaintexts": hex::encode(bytes),
-                "slice_statement": to_hex(&slice.statement),
-                "slice_seed": slice.statement.derive_seed(&decoded_key_set),
-                "check_shares": list_hex(slice.shares.iter()),
-            }));
+            decrypted_slices.push((borsh::from_slice::<SlicePlaintexts>(&bytes)?, slice));
         }
-        let format_rest = move || {
-            let plaintexts = lists.iter().flat_map(SlicePlaintexts::extract_plaintexts);
-            let (plaintexts, records): (Vec<_>, Vec<_>) = plaintexts
-                .map(|it| (hex::encode(it.0), describe_record(&it.decode(log_count))))
-                .unzip();
-            let rest = json!({ "slices": tables, "plaintexts": plaintexts, "records": records });
-            format!(",{}]\n", &rest.to_string()[1..])
+        let write_rest = move |writer: &mut dyn Write| {
+            let tables = decrypted_slices.iter().map(|(plaintexts, slice)| {
+                json!({
+                    "slice_plaintexts": to_hex(plaintexts),
+                    "slice_statement": to_hex(&slice.statement),
+                    "slice_seed": slice.statement.derive_seed(&decoded_key_set),
+                    "check_shares": list_hex(slice.shares.iter()),
+                })
+            });
+            write_list(writer, "slices", tables)?;
+            let plaintexts = decrypted_slices.iter().flat_map(|(it, _)| it.extract_plaintexts());
+            write_list(writer, "plaintexts", plaintexts.clone().map(|it| hex::encode(it.0)))?;
+            write_list(
+                writer,
+                "records",
+                plaintexts.map(|it| describe_record(&it.decode(log_count))),
+            )?;
+            writer.write_all(b"}]\n")
         };
-        self.write_text(format_rest).await?;
+        self.write_text(write_rest).await?;
         Ok(exported)
     }
 
@@ -295,12 +341,34 @@ impl<E: Runtime> Exporter<'_, E> {
 
     async fn write_text(
         &self,
-        format_text: impl FnOnce() -> String + Send + 'static,
+        write_part: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static,
     ) -> Result<()> {
-        let writer = self.writer.clone();
-        let write = move || Ok((&*writer).write_all(format_text().as_bytes())?);
+        let file = self.writer.clone();
+        let write = move || {
+            let mut writer = BufWriter::with_capacity(WRITE_BUFFER_SIZE, &*file);
+            Ok(write_part(&mut writer).and_then(|()| writer.flush())?)
+        };
         self.environment.run_blocking(write).await
     }
+}
+
+/// Writes a further field of a JSON object, and holds one of its `items` at a time.
+fn write_list(
+    writer: &mut dyn Write,
+    name: &str,
+    items: impl Iterator<Item = impl Serialize>,
+) -> io::Result<()> {
+    write!(writer, ",\"{name}\":")?;
+    Ok(serde_json::Serializer::new(writer).collect_seq(items)?)
+}
+
+/// Writes what [`to_hex`] returns for `bytes`, as a JSON string.
+fn write_hex_string(writer: &mut dyn Write, bytes: &[u8]) -> io::Result<()> {
+    write!(writer, "\"{}", to_hex(&(bytes.len() as u32)))?;
+    for chunk in bytes.chunks(WRITE_BUFFER_SIZE) {
+        writer.write_all(hex::encode(chunk).as_bytes())?;
+    }
+    writer.write_all(b"\"")
 }
 
 fn describe_record(parts: &RecordParts) -> Value {
@@ -318,4 +386,33 @@ fn to_hex(value: &impl BorshSerialize) -> String {
 
 fn list_hex(values: impl Iterator<Item = impl BorshSerialize>) -> Vec<String> {
     values.map(|value| to_hex(&value)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_of_an_export_last_as_long_as_its_command() {
+        let data_directory = tempfile::tempdir().unwrap();
+        let directory = data_directory.path().join(DIRECTORY_NAME);
+        assert!(take_request(&directory).unwrap().is_none());
+        let files = ExportFiles::new(data_directory.path(), 7);
+        let lock = files.submit_request(&ExportRequest { slot: Some(3), index: None }).unwrap();
+        assert_eq!(take_request(&directory).unwrap().unwrap().1.slot, Some(3));
+        fs::write(files.get_batch_path(), "envelopes").unwrap();
+        assert!(take_request(&directory).unwrap().is_none());
+        assert!(files.get_batch_path().try_exists().unwrap());
+        lock.unlock().unwrap();
+        assert!(take_request(&directory).unwrap().is_none());
+        assert_eq!(list_directory(&directory).unwrap(), Vec::<PathBuf>::new());
+    }
+
+    #[test]
+    fn each_item_of_a_list_is_written_before_the_next_is_created() {
+        let (file, mut sizes) = (tempfile::tempfile().unwrap(), Vec::new());
+        let items = (0..3).inspect(|_| sizes.push(file.metadata().unwrap().len()));
+        write_list(&mut &file, "a", items).unwrap();
+        assert_eq!(sizes, [r#","a":["#, r#","a":[0"#, r#","a":[0,1"#].map(|it| it.len() as u64));
+    }
 }

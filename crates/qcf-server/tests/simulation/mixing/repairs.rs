@@ -47,8 +47,7 @@ fn the_export_of_a_batch_has_the_sharing_that_decrypted_it_after_a_repair_betwee
         cluster.run_for(1000).await;
 
         let files = ExportFiles::new(cluster.servers[0].disk.data.path(), 0);
-        let request = serde_json::to_vec(&ExportRequest { slot: None, index: None }).unwrap();
-        fs::write(files.get_request_path(), request).unwrap();
+        let _lock = files.submit_request(&ExportRequest { slot: None, index: None }).unwrap();
         let read_result = || -> Option<ExportResult> {
             serde_json::from_slice(&fs::read(files.get_result_path()).ok()?).ok()
         };

@@ -47,14 +47,19 @@ pub fn run(Arguments { server, output, slot, index }: Arguments) -> CommandResul
     check_output_file(&output, "batch file", |_| false).or_bad_input()?;
     let files = ExportFiles::new(&config.data_directory, rand::random());
     let _progress = Progress::start("Waiting for the server to collect the batch from its peers");
-    let result = request_export(&files, &ExportRequest { slot, index }).and_then(|batch| {
+    let request = ExportRequest { slot, index };
+    let _request_lock = files.submit_request(&request).with_context(|| {
+        format!(
+            "cannot write {}; run this as the server's user, in a network whose servers mix",
+            files.get_request_path().display()
+        )
+    })?;
+    let result = wait_for_export(&files).and_then(|batch| {
         fs::copy(files.get_batch_path(), &output)
             .with_context(|| format!("cannot write {}", output.display()))?;
         Ok(batch)
     });
-    for path in [files.get_request_path(), files.get_batch_path(), files.get_result_path()] {
-        _ = fs::remove_file(path);
-    }
+    files.remove_all();
     let (batch, path) = (result?, output.display());
     let text = format!(
         "Wrote batch {} of slot {} to {path}. Audit it with: python -m verifier.mixing {path}",
@@ -63,18 +68,8 @@ pub fn run(Arguments { server, output, slot, index }: Arguments) -> CommandResul
     Ok(Report::new(batch, text))
 }
 
-fn request_export(files: &ExportFiles, request: &ExportRequest) -> Result<ExportedBatch> {
-    // The server must not read half of the request.
+fn wait_for_export(files: &ExportFiles) -> Result<ExportedBatch> {
     let (path, start_time) = (files.get_request_path(), Instant::now());
-    let temporary_path = path.with_extension("new");
-    fs::write(&temporary_path, serde_json::to_vec(request)?)
-        .and_then(|()| fs::rename(&temporary_path, &path))
-        .with_context(|| {
-            format!(
-                "cannot write {}; run this as the server's user, in a network whose servers mix",
-                path.display()
-            )
-        })?;
     loop {
         let bytes = fs::read(files.get_result_path()).unwrap_or_default();
         if let Ok(result) = serde_json::from_slice::<ExportResult>(&bytes) {
