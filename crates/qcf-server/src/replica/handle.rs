@@ -110,6 +110,11 @@ impl Tip {
         self.ledger.get_reshares().create_report(&self.network.get_config().roster)
     }
 
+    /// Describes the pending reshare, or else the one that made the current roster.
+    pub fn create_latest_reshare_report(&self) -> Option<ReshareReport> {
+        self.create_reshare_report().or_else(|| self.ledger.get_reshares().create_applied_report())
+    }
+
     pub(crate) fn prove_state(&self) -> StateProof {
         StateProof::new(&self.checkpoint, &self.ledger)
     }

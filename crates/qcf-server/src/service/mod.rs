@@ -78,7 +78,7 @@ impl Service {
                 self.replica.request_reshare(change)?;
                 Response::Reshare(tip.create_reshare_report().map(Box::new))
             }
-            Request::Reshare => Response::Reshare(tip.create_reshare_report().map(Box::new)),
+            Request::Reshare => Response::Reshare(tip.create_latest_reshare_report().map(Box::new)),
             Request::SubmitChange(change) => Response::Transitions(vec![
                 self.wait_for_commit(self.replica.submit_change(change)).await?,
             ]),

@@ -14,7 +14,10 @@ use qcf_client::{
 use qcf_protocol::{Change, ChangeError, Config, Network, RelayEntry, VerifyError};
 use tokio::time::sleep;
 
-use self::{readiness::ReadinessCollector, reshare::wait_for_reshare};
+use self::{
+    readiness::ReadinessCollector,
+    reshare::{is_result_of_other_proposal, wait_for_reshare},
+};
 use crate::describe::format_time;
 
 /// Longer than a phone's, because every server first verifies all the keys of a new roster.
@@ -149,6 +152,12 @@ pub async fn submit_change(
     };
     let is_applied = has_roster && config.parameters == change.proposal.parameters;
     ensure!(is_applied, SubmitError::Superseded(config.epoch));
+    // Another proposal may have the same servers and parameters, and an earlier reshare.
+    if change.needs_reshare() {
+        let digest = change.proposal.compute_digest();
+        let is_other = is_result_of_other_proposal(core, &config.roster, digest).await;
+        ensure!(!is_other, SubmitError::Superseded(config.epoch));
+    }
     Ok(config)
 }
 

@@ -1,19 +1,24 @@
 //! Starts the reshare of the master key that a change needs, and waits for its result.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use futures::{StreamExt, stream::FuturesUnordered};
 use qcf_ceremony::ShortDigest;
 use qcf_client::core::Core;
 use qcf_protocol::{
-    Change, Config, Descriptor, Handover, Roster, Signers,
+    Change, Config, Descriptor, Digest, Handover, Request, Response, Roster, ServerIndex, Signers,
     change::{
         readiness::{ReadinessMap, ReadinessSubject},
         reshare::{ReshareReport, ReshareStage, count_required_members},
     },
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{POLL_INTERVAL, SubmitError, check_outcome};
 use crate::describe::format_time;
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Fills in `change.handover` if it needs a reshare, unless the epoch of `change` starts first. Returns
 /// its configuration in that case.
@@ -31,7 +36,7 @@ pub async fn wait_for_reshare(
         if let Some(config) = check_outcome(&checkpoint.map_err(SubmitError::from)?, change)? {
             return Ok(Some(config));
         }
-        let report = report.map_err(SubmitError::from)?;
+        let report = report.map_err(SubmitError::from)?.filter(|it| !is_result(it, &current));
         is_pending = report.as_ref().is_some_and(|report| report.proposal_digest == digest);
         observe(&describe_report(report.as_ref(), change, &current))?;
         if let Some(ReshareStage::Finished(roster)) =
@@ -46,6 +51,35 @@ pub async fn wait_for_reshare(
         sleep(POLL_INTERVAL).await;
     }
     Ok(None)
+}
+
+/// Returns whether f + 1 servers, and so an honest one, report that `roster` is the result of another
+/// proposal than `digest`. They know that only until the next reshare starts.
+pub async fn is_result_of_other_proposal(core: &Core, roster: &Roster, digest: Digest) -> bool {
+    let (operation, network) = (core.start_operation(), core.get_network());
+    let current = &network.get_config().roster;
+    let fetch_verdict = async |server: usize| {
+        let call = operation.call(server as ServerIndex, &Request::Reshare);
+        let Response::Reshare(Some(report)) = timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?
+        else {
+            return None;
+        };
+        is_result(&report, roster).then_some(report.proposal_digest != digest)
+    };
+    let mut verdicts = FuturesUnordered::from_iter((0..current.members.len()).map(fetch_verdict));
+    let mut counts = [0; 2];
+    while let Some(verdict) = verdicts.next().await {
+        let Some(is_other) = verdict else { continue };
+        counts[usize::from(is_other)] += 1;
+        if counts[usize::from(is_other)] > current.get_fault_limit() {
+            return is_other;
+        }
+    }
+    false
+}
+
+fn is_result(report: &ReshareReport, roster: &Roster) -> bool {
+    matches!(&report.stage, ReshareStage::Finished(result) if result == roster)
 }
 
 /// One server has reported `roster`. An honest member signs statements only on the true result.
@@ -108,7 +142,7 @@ fn describe_report(report: Option<&ReshareReport>, change: &Change, current: &Ro
 
 #[cfg(test)]
 mod tests {
-    use qcf_protocol::{Digest, Proposal, testing::TestNetwork};
+    use qcf_protocol::{Proposal, testing::TestNetwork};
 
     use super::*;
 

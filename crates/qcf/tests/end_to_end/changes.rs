@@ -539,6 +539,21 @@ fn bad_and_superseded_changes_are_refused() {
 }
 
 #[test]
+fn reshare_is_reported_as_applied_only_for_its_own_proposal() {
+    let cluster = TestCluster::launch(4);
+    for name in ["other.toml", "own.toml"] {
+        let proposal = run_in_cluster(&cluster, "change propose --output proposal.toml --reshare");
+        approve_proposal(&cluster, &proposal.expect_json(0), &[0, 1, 2]);
+        fs::rename(cluster.get_path("proposal.toml"), cluster.get_path(name)).unwrap();
+    }
+    for _ in 0..2 {
+        assert_eq!(run_in_cluster(&cluster, "change submit own.toml").expect_json(0)["epoch"], 1);
+    }
+    run_in_cluster(&cluster, "change submit other.toml")
+        .expect_error(1, "another change started epoch 1");
+}
+
+#[test]
 fn late_changes_are_refused_with_the_cause() {
     let cluster = TestCluster::launch_with(4, |spec| spec.period_ms = 5000);
     let source = cluster.create_client("source");

@@ -65,17 +65,18 @@ impl Reshares {
     }
 
     pub fn create_report(&self, current: &Roster) -> Option<ReshareReport> {
-        let pending = self.pending.as_ref()?;
-        let Terms { proposal_digest, expiry_ms, .. } = pending.get_terms();
-        let (has_proofs, stage) = match pending {
-            PendingReshare::Running(attempt) => {
-                (attempt.reshare.has_proofs, attempt.get_stage(current))
-            }
-            PendingReshare::Finished(result) => {
-                (result.reshare.has_proofs, ReshareStage::Finished(result.roster.clone()))
-            }
+        let attempt = match self.pending.as_ref()? {
+            PendingReshare::Running(attempt) => attempt,
+            PendingReshare::Finished(result) => return Some(result.create_report()),
         };
+        let Terms { proposal_digest, expiry_ms, .. } = attempt.request.terms;
+        let (has_proofs, stage) = (attempt.reshare.has_proofs, attempt.get_stage(current));
         Some(ReshareReport { proposal_digest, expiry_ms, has_proofs, stage })
+    }
+
+    /// Describes the reshare that made the current roster.
+    pub fn create_applied_report(&self) -> Option<ReshareReport> {
+        self.applied.as_ref().map(|result| result.create_report())
     }
 
     /// Of two approved proposals, the one that expires later wins. So nobody can displace a retry by
@@ -170,6 +171,14 @@ impl Reshares {
         let is_same = change.handover.as_ref()?.roster == result.roster
             && change.proposal.compute_digest() == result.terms.proposal_digest;
         is_same.then_some(result)
+    }
+}
+
+impl ReshareResult {
+    fn create_report(&self) -> ReshareReport {
+        let Terms { proposal_digest, expiry_ms, .. } = self.terms;
+        let stage = ReshareStage::Finished(self.roster.clone());
+        ReshareReport { proposal_digest, expiry_ms, has_proofs: self.reshare.has_proofs, stage }
     }
 }
 
