@@ -53,8 +53,8 @@ pub const WORK_LIFETIME_MS: u64 = 8 * BEACON_INTERVAL_MS;
 /// The envelopes that a block takes together or not at all: a note of four records, and its backup.
 pub const MAX_SUBMISSION_ENVELOPE_COUNT: usize = 5;
 pub const MAX_BATCH_ROW_COUNT: u32 = qcf_mixnet::MAX_ROW_COUNT as u32;
-/// Leaves half of the largest batch for envelopes.
-pub const MAX_COVER_COUNT: u32 = MAX_BATCH_ROW_COUNT / 2;
+/// Eight rows for each of 2^15 mailboxes and the desk mailbox, which is about half of the largest batch.
+pub const MAX_COVER_COUNT: u32 = 8 * ((1 << 15) + 1);
 /// Over 6,000 envelopes a second at the default block interval.
 pub const MAX_BLOCK_TRANSACTION_COUNT: usize = 1024;
 /// The encoded size of a block's transactions: 1,024 envelopes and three slices.

@@ -6,7 +6,7 @@ use super::{Slot, SlotError, WorkTerms, history::SlotTerms};
 use crate::{
     Config, Network, Schedule,
     constants::{MIN_OFFER_LEAD_MS, OFFER_LEAD_SLOT_COUNT, SLOT_LIFETIME_MS},
-    mixing::{MAX_COVER_COUNT, MixingSlot, compute_cover_count},
+    mixing::{MAX_BATCH_ROW_COUNT, MAX_COVER_COUNT, MixingSlot, compute_cover_count},
 };
 
 /// The slots of one configuration.
@@ -60,8 +60,9 @@ impl Network {
         let first_table = self.list_slot_tables().find(|table| table.has_server_mixing);
         let first_terms = first_table.and_then(|table| table.terms.last());
         let factor = 1 + u64::from(first_terms.is_some_and(|terms| number < terms.first_slot));
-        let cover_count = (factor * compute_cover_count(&terms.settings, mailbox_count))
-            .min(MAX_COVER_COUNT.into());
+        let cover_count = Some(factor * compute_cover_count(&terms.settings, mailbox_count))
+            .filter(|count| *count <= MAX_COVER_COUNT.into())
+            .unwrap_or((MAX_BATCH_ROW_COUNT / 2).into());
         Ok(MixingSlot {
             number,
             start_ms,

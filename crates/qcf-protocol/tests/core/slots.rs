@@ -264,3 +264,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn largest_layout_has_the_default_cover_for_each_mailbox() {
+    let parameters = Parameters::new(15).with_server_mixing(SlotSettings::DEFAULT);
+    let schedule = Schedule { start_ms: START_MS, period_ms: 86_400_000 };
+    let network = TestNetwork::with_parameters(4, parameters, schedule, 1).network;
+    let slot = network.get_mixing_slot(network.get_open_slots(START_MS).start).unwrap();
+    assert_eq!((slot.mailbox_count, slot.cover_count), (32_769, 8 * 32_769));
+}
