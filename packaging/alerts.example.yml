@@ -99,7 +99,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The last cover record was not saved. Check the relays with qcf status." }
 
-      # These five stay silent in a network whose servers do not mix.
+      # These six stay silent in a network whose servers do not mix.
       - alert: QcfBatchLate
         expr: qcf_mixing_oldest_batch_age_ms > 30 * 60 * 1000
         for: 5m
@@ -123,8 +123,14 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The servers have no mixing key, so every send is refused." }
 
+      - alert: QcfMixingKeyUnusable
+        expr: qcf_mixing_unusable_key_count > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A mixing key has too few holders, so sends are refused. qcf status names it; see A lost mixing key." }
+
       - alert: QcfInvalidProof
-        expr: qcf_mixing_invalid_proofs_total > 0
+        expr: qcf_mixing_faulty_server_count > 0
         labels: { severity: page }
         annotations: { summary: "A server has voted twice or signed an invalid proof. mixing.faults in /status names it." }
 

@@ -40,7 +40,10 @@ HEALTHY_SERIES = {
     "qcf_mixing_is_backlog_full": "0x{n}",
     "qcf_mixing_oldest_batch_age_ms": "0+60000x15 0x20 9000000 0x{n}",
     "qcf_mixing_key_age_ms": "_x3 0+60000x65 600000x{n}",
-    "qcf_mixing_invalid_proofs_total": "0x{n}",
+    "qcf_mixing_unusable_key_count": "0x10 1x2 0x{n}",
+    "qcf_mixing_faulty_server_count": "0x{n}",
+    # The faulty server has left the roster.
+    "qcf_mixing_invalid_proofs_total": "1x{n}",
     "qcf_growth_hot_mailbox_count": "0x10 1x2 0x{n}",
     "qcf_registrations_total": "0+2x{n}",
     "qcf_mailbox_count": "1x{n}",
@@ -87,8 +90,16 @@ FAULTS = [
     ("QcfMixingBacklogFull", {"qcf_mixing_is_backlog_full": "0x5 1x{n}"}),
     ("QcfMixingKeyOld", {"qcf_mixing_key_age_ms": "9000000+60000x{n}"}),
     ("QcfMixingKeyMissing", {"qcf_mixing_key_age_ms": "0x5 stale"}),
-    ("QcfInvalidProof", {"qcf_mixing_invalid_proofs_total": "0x5 1x{n}"}),
-    ("QcfInvalidProof", {"qcf_mixing_invalid_proofs_total": "1x{n}"}),
+    ("QcfMixingKeyUnusable", {"qcf_mixing_unusable_key_count": "0x5 1x{n}"}),
+    ("QcfInvalidProof", {"qcf_mixing_faulty_server_count": "0x5 1x{n}"}),
+    # The witness has restarted since.
+    (
+        "QcfInvalidProof",
+        {
+            "qcf_mixing_faulty_server_count": "1x{n}",
+            "qcf_mixing_invalid_proofs_total": "0x{n}",
+        },
+    ),
     ("QcfHotMailbox", {"qcf_growth_hot_mailbox_count": "0x5 2x{n}"}),
     ("QcfTooFewUsersPerMailbox", {"qcf_mailbox_count": "2048x{n}"}),
     ("QcfRelayDown", {'up{job="qcf-relay"}': "1x5 0x{n}"}),

@@ -26,6 +26,8 @@ pub struct MixingHealth {
     pub report_count: usize,
     /// `None` before the first key.
     pub key_age_ms: Option<u64>,
+    /// The keys in use that have too few holders to decrypt, as f + 1 servers report.
+    pub unusable_keys: Vec<u64>,
     /// The unfinished ones, oldest first.
     pub batches: Vec<BatchHealth>,
     /// Those that f + 1 servers report, and so an honest one, and those of [`Core::confirm_faults`].
@@ -125,9 +127,15 @@ fn merge_reports(
             }
         }
     }
+    let mut key_report_counts = BTreeMap::<u64, usize>::new();
+    for &number in reports.iter().flat_map(|(_, it)| BTreeSet::from_iter(&it.unusable_keys)) {
+        *key_report_counts.entry(number).or_default() += 1;
+    }
+    key_report_counts.retain(|_, count| *count >= threshold);
     Some(MixingHealth {
         report_count: reports.len(),
         key_age_ms: find_median(reports.iter().map(|(_, report)| report.key_age_ms)),
+        unusable_keys: key_report_counts.into_keys().collect(),
         batches: batches.collect(),
         faulty_servers,
         unconfirmed_reporters: unconfirmed_reporters.into_iter().collect(),
@@ -200,6 +208,7 @@ mod tests {
             growth: create_growth(1, 300),
             batches: vec![(get_id(1), PROGRESS)],
             key_age_ms: Some(5),
+            unusable_keys: vec![2],
             faults: vec![(0, ProofKind::Hop)],
         };
         let altered = BatchProgress { age_ms: u64::MAX, hop_count: 0, ..PROGRESS };
@@ -208,6 +217,7 @@ mod tests {
             let lie = MixingReport {
                 batches,
                 key_age_ms: Some(99),
+                unusable_keys: vec![3; 40],
                 faults: faults.repeat(40),
                 growth: create_growth(7, u64::MAX),
             };
@@ -216,6 +226,7 @@ mod tests {
             let expected = MixingHealth {
                 report_count: 27,
                 key_age_ms: Some(5),
+                unusable_keys: vec![2],
                 batches: vec![BatchHealth { slot: 1, index: 0, progress: PROGRESS }],
                 faulty_servers: vec![FaultyServer {
                     index: 0,

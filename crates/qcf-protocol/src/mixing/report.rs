@@ -12,6 +12,8 @@ pub struct MixingReport {
     pub batches: Vec<(BatchId, BatchProgress)>,
     /// Of the latest key.
     pub key_age_ms: Option<u64>,
+    /// The numbers of the keys in use that have too few holders to decrypt.
+    pub unusable_keys: Vec<u64>,
     /// The servers whose signature on an invalid proof, or on two conflicting votes, this one has seen.
     pub faults: Vec<(ServerIndex, ProofKind)>,
     pub growth: GrowthReport,

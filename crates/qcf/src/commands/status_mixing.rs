@@ -21,6 +21,11 @@ pub fn describe_mixing(mixing: Option<&MixingHealth>, servers: &[ServerHealth]) 
         let rows = mixing.batches.iter().map(|it| format_row(it, get_threshold(servers.len())));
         format!("{}\n\n{key}", format_table(&Vec::from_iter([heading].into_iter().chain(rows))))
     };
+    for number in &mixing.unusable_keys {
+        text += &format!(
+            "\nMixing key {number} has too few holders, so the sends of its slots are refused. See \"A lost mixing key\" in docs/operators/runbooks.md."
+        );
+    }
     for server in &mixing.faulty_servers {
         let name = servers.get(usize::from(server.index)).map_or("", |it| &it.name);
         let source = match server.reporter_count >= get_threshold(servers.len()) {

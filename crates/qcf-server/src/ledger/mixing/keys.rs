@@ -84,6 +84,11 @@ impl Keys {
         &self.active
     }
 
+    /// Returns the numbers of the keys that have too few holders to decrypt.
+    pub fn list_unusable_numbers(&self) -> Vec<u64> {
+        self.active.iter().filter(|key| !key.has_enough_holders()).map(|key| key.number).collect()
+    }
+
     /// Returns the numbers of the DKGs whose shares are in use or may come into use.
     pub fn list_numbers(&self) -> BTreeSet<u64> {
         let next_sharings = self.active.iter().filter_map(|key| key.next_sharing.as_ref());
@@ -252,7 +257,7 @@ impl Keys {
             }
         }
         if self.dkg.is_none() {
-            self.dkg = self.create_next_dkg(&config.roster, time_ms, grace_ms);
+            self.dkg = self.create_next_dkg(&config.roster, header_version, time_ms, grace_ms);
             if let Some(dkg) = self.dkg.as_mut().filter(|_| header_version > 1) {
                 dkg.keep_fault_limit();
             }
@@ -272,14 +277,26 @@ impl Keys {
     }
 
     /// A handover comes first, then a new key, and then a repair.
-    fn create_next_dkg(&mut self, roster: &Roster, time_ms: u64, grace_ms: u64) -> Option<Dkg> {
+    fn create_next_dkg(
+        &mut self,
+        roster: &Roster,
+        header_version: u8,
+        time_ms: u64,
+        grace_ms: u64,
+    ) -> Option<Dkg> {
         let create_dkg = |source, roster: &Roster| {
             Some(Dkg::new(self.next_number, source, roster.members.len(), time_ms))
         };
         let Some(latest) = self.active.last() else { return create_dkg(None, roster) };
         let is_expired = time_ms >= latest.activation_ms + KEY_LIFETIME_MS;
         if let Some(handover) = &self.handover {
-            return match self.active.iter().find(|key| key.next_sharing.is_none()) {
+            // The next roster may never finish a reshare, so a due key takes turns with one that times out.
+            let is_postponed = header_version > 1
+                && is_expired
+                && self.failure_count > 0
+                && self.next_number.is_multiple_of(2);
+            return match self.active.iter().find(|key| key.next_sharing.is_none() && !is_postponed)
+            {
                 Some(key) => create_dkg(Some(key.to_source()), &handover.roster),
                 None if is_expired => create_dkg(None, roster),
                 None => None,
@@ -372,5 +389,70 @@ impl MixingKey {
         let repair = (is_repair_requested, repair_ms);
         let fields = (number, first_slot, activation_ms, encryption_key, sharing, next, repair);
         hash_labeled("qcf-v3-mixing-key", &fields)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qcf_mixnet::{KEY_COUNT, PointBytes};
+    use qcf_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    /// Each key has a threshold of 2 and 4 holders.
+    fn create_keys(key_count: u64) -> Keys {
+        let mut keys = Keys { next_number: key_count, ..Keys::default() };
+        for number in 0..key_count {
+            let commitments = vec![[PointBytes([0; 32]); KEY_COUNT]; 2];
+            let public = Hashed::new(KeySet { server_count: 4, commitments });
+            keys.add_key(Sharing { number, holders: (0..4).collect(), public }, 0, &(0..1));
+        }
+        keys
+    }
+
+    /// Returns the source of each DKG that starts from `start_ms` on while a handover is pending and no
+    /// server takes part. A new key has none.
+    fn list_dkg_sources(mut keys: Keys, header_version: u8, start_ms: u64) -> Vec<Option<u64>> {
+        let network = TestNetwork::new(4, 1, 1).network;
+        keys.request_handover(&network.get_config().roster, u64::MAX);
+        let (mut sources, mut time_ms) = (Vec::new(), start_ms);
+        while sources.len() < 4 {
+            let number = keys.next_number;
+            keys.advance_time(&network, header_version, time_ms, &(0..1));
+            let started = keys.dkg.as_ref().filter(|dkg| dkg.number == number);
+            sources.extend(started.map(|dkg| dkg.source.as_ref().map(|it| it.key_number)));
+            time_ms += 1000;
+        }
+        sources
+    }
+
+    #[test]
+    fn due_key_takes_turns_with_a_reshare_that_times_out() {
+        let list_sources = |version, start_ms| list_dkg_sources(create_keys(1), version, start_ms);
+        assert_eq!(list_sources(2, KEY_LIFETIME_MS), [Some(0), None, Some(0), None]);
+        assert_eq!(list_sources(2, 0)[..2], [Some(0); 2]);
+        assert_eq!(list_sources(1, KEY_LIFETIME_MS), [Some(0); 4]);
+    }
+
+    /// journal/bugs/open/mixing/handover-repair-1.md
+    #[test]
+    #[should_panic(expected = "no repair has started")]
+    fn repair_starts_while_the_reshare_of_a_handover_times_out() {
+        let (network, mut keys) = (TestNetwork::new(4, 1, 1).network, create_keys(1));
+        keys.request_handover(&network.get_config().roster, u64::MAX);
+        keys.record_shares(3, 0, false);
+        for time_ms in (0..KEY_LIFETIME_MS).step_by(1000) {
+            keys.advance_time(&network, 2, time_ms, &(0..1));
+        }
+        assert!(!keys.active[0].is_repair_requested, "no repair has started");
+    }
+
+    #[test]
+    fn older_key_with_too_few_holders_is_unusable() {
+        let mut keys = create_keys(2);
+        for (server, expected) in [(0, &[][..]), (1, &[]), (2, &[0])] {
+            keys.record_shares(server, 0, false);
+            assert_eq!(keys.list_unusable_numbers(), expected);
+        }
     }
 }

@@ -27,12 +27,18 @@ pub struct MixingStatus {
     /// These two are absent before the first key.
     pub key_age_ms: Option<u64>,
     pub key_holders: Option<usize>,
+    /// The keys in use that have too few holders to decrypt. Blocks take no envelope for them.
+    #[serde(default)]
+    pub unusable_key_count: usize,
     /// The unfinished ones, oldest first. The metrics omit the lists.
     pub batches: Vec<BatchStatus>,
     /// The servers of the roster whose signature on an invalid proof or a double vote this one has seen.
     pub faults: Vec<FaultStatus>,
     /// The same by `server_INDEX`, which gives each a metric.
     pub is_faulty: BTreeMap<String, bool>,
+    /// The length of `is_faulty`.
+    #[serde(default)]
+    pub faulty_server_count: usize,
     pub invalid_proofs_total: u64,
 }
 
@@ -68,14 +74,15 @@ impl ReplicaHandle {
     pub fn get_mixing_status(&self, tip: &Tip) -> Option<MixingStatus> {
         let (status, report) = (tip.get_mixing_status()?, self.create_mixing_report(tip)?);
         let (batches, faults) = (report.batches.into_iter(), report.faults.into_iter());
+        let is_faulty = BTreeMap::from_iter(
+            faults.clone().map(|(server, _)| (format!("server_{server}"), true)),
+        );
         Some(MixingStatus {
             batches: batches
                 .map(|(id, progress)| BatchStatus { slot: id.slot, index: id.index, progress })
                 .collect(),
-            is_faulty: faults
-                .clone()
-                .map(|(server, _)| (format!("server_{server}"), true))
-                .collect(),
+            faulty_server_count: is_faulty.len(),
+            is_faulty,
             faults: faults.map(|(server, proof)| FaultStatus { server, proof }).collect(),
             invalid_proofs_total: self.evidence.count_findings(),
             ..status
@@ -109,6 +116,7 @@ impl ReplicaHandle {
         Some(MixingReport {
             batches: batches.collect(),
             key_age_ms: mixing.keys.get_latest_key().map(|key| time_ms - key.activation_ms),
+            unusable_keys: mixing.keys.list_unusable_numbers(),
             faults: self.evidence.list_faults(&tip.network),
             growth: self.get_growth_report(),
         })
@@ -128,6 +136,7 @@ impl Tip {
                 .map_or(0, |closing_ms| time_ms - closing_ms),
             key_age_ms: key.map(|key| time_ms - key.activation_ms),
             key_holders: key.map(|key| key.holders.get_count()),
+            unusable_key_count: mixing.keys.list_unusable_numbers().len(),
             ..MixingStatus::default()
         };
         for batch in mixing.batches.values() {
