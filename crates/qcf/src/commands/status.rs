@@ -78,7 +78,7 @@ fn confirm_faults(
     probe_timeout: Duration,
 ) -> Result<MixingHealth, crate::outcome::CommandError> {
     let network = core.get_network();
-    let verify = |bytes: &[u8]| {
+    let verify = move |bytes: &[u8]| {
         let verdict = qcf_server::replica::verify_evidence(&network, bytes).ok()?;
         let member = &verdict.network.get_config().roster.members[usize::from(verdict.server)];
         Some((
