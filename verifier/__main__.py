@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from .network import Network
+from .note import decode_note
 from .receipt import verify_receipt
 from .record import compute_record_id, decrypt_record, encode_log
 from .report import print_report
@@ -53,8 +54,14 @@ def create_report(arguments: argparse.Namespace) -> dict[str, object]:
         )
         key = bytes.fromhex(arguments.key_file.read_text("utf-8-sig"))
         kind, body = decrypt_record(receipt.record, log, identity, key)
-        note = body.decode(errors="replace") if kind == "request" else None
-        report |= {"kind": kind, "body": body.hex(), "note": note}
+        report |= {"kind": kind, "body": body.hex(), "note": None}
+        if kind == "request":
+            part = decode_note(body)
+            report |= {
+                "note": part.text,
+                "part_index": len(part.links),
+                "part_count": part.part_count,
+            }
     return report
 
 

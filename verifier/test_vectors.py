@@ -20,6 +20,7 @@ from .encoding import (
     hash_labeled,
 )
 from .network import Checkpoint, Network, encode_checkpoint
+from .note import NotePart, decode_note
 from .receipt import Receipt, verify_receipt
 from .record import (
     compute_record_id,
@@ -159,6 +160,12 @@ class VectorTest(unittest.TestCase):
             )
         with self.assertRaisesRegex(VerificationError, "not for this address"):
             decrypt_record(record, encode_log(0, 99), identity, key)
+
+    def test_notes(self) -> None:
+        for case in load_cases("notes"):
+            links = [bytes.fromhex(link) for link in case["links"]]
+            expected = NotePart(case["text"], links, case["part_count"])
+            self.assertEqual(decode_note(bytes.fromhex(case["field"])), expected)
 
     def test_merkle_proofs(self) -> None:
         for case in load_cases("merkle"):
