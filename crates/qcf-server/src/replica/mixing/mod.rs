@@ -366,6 +366,18 @@ fn create_abortable<F: Future>(
 mod tests {
     use super::*;
 
+    /// journal/bugs/open/mixing/limits-6.md
+    #[test]
+    #[should_panic(expected = "12 batches")]
+    fn batches_that_are_shuffled_at_once_fit_the_planned_memory() {
+        // The plan leaves 1 GB for mixing, and each batch keeps at least its decoded input.
+        const ROW_COUNT: usize = 82_000;
+        const DECODED_ROW_SIZE: usize = qcf_mixnet::COLUMN_COUNT * 160;
+        let batch_count = select_oldest((0..256).map(|index| (index, ROW_COUNT))).count();
+        let size = batch_count * ROW_COUNT * DECODED_ROW_SIZE;
+        assert!(size <= 1_000_000_000, "{batch_count} batches take {size} bytes");
+    }
+
     #[test]
     fn of_256_batches_only_the_oldest_within_the_limits_are_shuffled() {
         for (row_count, expected_count) in [(14, 32), (82_000, 12), (qcf_mixnet::MAX_ROW_COUNT, 2)]
