@@ -11,10 +11,16 @@ use qcf_protocol::{
         Transaction, get_manifest_log,
     },
 };
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::mempool::Outcome;
 use crate::replica::{ReplicaHandle, Tip, consensus::candidate::Candidate, handle::Command};
+
+/// What a submission needs from this server, whatever its content.
+pub(super) struct SubmissionPermit<'a> {
+    serving_tip: Arc<Tip>,
+    command: mpsc::Permit<'a, Command>,
+}
 
 impl ReplicaHandle {
     /// Returns the terms under the first checkpoint that holds the nonce of `request`.
@@ -38,8 +44,22 @@ impl ReplicaHandle {
         &self,
         submission: EnvelopeSubmission,
     ) -> Result<Acceptance, Rejection> {
-        let outcome =
-            self.submit_transaction(Arc::new(Transaction::Envelopes(submission.clone())))?;
+        self.submit_permitted_envelopes(self.acquire_submission_permit()?, submission).await
+    }
+
+    pub(super) fn acquire_submission_permit(&self) -> Result<SubmissionPermit<'_>, Rejection> {
+        let serving_tip = self.get_serving_tip()?;
+        let command = self.commands.try_reserve().map_err(|_| Rejection::Overloaded)?;
+        Ok(SubmissionPermit { serving_tip, command })
+    }
+
+    pub(super) async fn submit_permitted_envelopes(
+        &self,
+        permit: SubmissionPermit<'_>,
+        submission: EnvelopeSubmission,
+    ) -> Result<Acceptance, Rejection> {
+        let transaction = Arc::new(Transaction::Envelopes(submission.clone()));
+        let outcome = self.submit_permitted_transaction(permit, transaction)?;
         let (height, positions) = outcome.await.map_err(|_| Rejection::Overloaded)??;
         let tip = self.wait_for_tip(|tip| tip.ledger.height >= height).await?;
         let mut envelopes = Vec::new();
@@ -85,7 +105,14 @@ impl ReplicaHandle {
         &self,
         transaction: Arc<Transaction>,
     ) -> Result<oneshot::Receiver<Outcome>, Rejection> {
-        let tip = self.get_serving_tip()?;
+        self.submit_permitted_transaction(self.acquire_submission_permit()?, transaction)
+    }
+
+    fn submit_permitted_transaction(
+        &self,
+        SubmissionPermit { serving_tip: tip, command }: SubmissionPermit<'_>,
+        transaction: Arc<Transaction>,
+    ) -> Result<oneshot::Receiver<Outcome>, Rejection> {
         // The event loop has the index, and refuses a candidate that is not verified.
         let context =
             tip.ledger
@@ -99,7 +126,7 @@ impl ReplicaHandle {
                 .ok_or(Rejection::Invalid)?;
         }
         let (reply, receiver) = oneshot::channel();
-        self.send_command(Command::Submit(candidate, reply))?;
+        command.send(Command::Submit(candidate, reply));
         Ok(receiver)
     }
 

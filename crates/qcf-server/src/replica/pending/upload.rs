@@ -26,6 +26,12 @@ impl ReplicaHandle {
         let BatchMember { start, verdict, submission_guard } = self.join_batch(upload.release_ms);
         sleep_until(start).await;
 
+        // Padding needs the permit too, or only a note would fail without it.
+        let Ok(permit) = self.acquire_submission_permit() else {
+            drop((verdict, submission_guard));
+            sleep_until(answer_time).await;
+            return answer;
+        };
         let submission = upload.submission.take();
         let settle = async {
             answer.is_settled = tokio::select! {
@@ -36,7 +42,7 @@ impl ReplicaHandle {
         };
         let submit = async {
             let Some(submission) = submission else { return };
-            answer.acceptance = self.submit_envelopes(submission).await.ok();
+            answer.acceptance = self.submit_permitted_envelopes(permit, submission).await.ok();
         };
         // The first poll of `settle` queues the batch's nonce before any proof is verified, and that of `submit`
         // queues the submission before the guard is dropped.

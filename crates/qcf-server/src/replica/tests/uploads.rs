@@ -36,10 +36,12 @@ fn only_the_first_terms_under_a_tip_apply_the_rules_to_its_slots() {
 }
 
 /// Uploads padding `count_per_ms` times for each millisecond of a second, and commits each nonce at once.
-/// Returns the number of commands to the event loop.
-fn count_commands(count_per_ms: u64) -> usize {
+/// Expects that each upload is settled if `is_serving`, and none otherwise. Returns the number of commands to
+/// the event loop.
+fn count_commands(count_per_ms: u64, is_serving: bool) -> usize {
     let mut command_count = 0;
     run_with_tip(|Harness { replica, .. }| {
+        replica.status_sender.send_modify(|status| status.is_serving = is_serving);
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_time().start_paused(true).build().unwrap().block_on(async {
             replica.handle.clock_origin = Instant::now();
@@ -66,7 +68,7 @@ fn count_commands(count_per_ms: u64) -> usize {
                 }
             };
             tokio::select! {
-                answers = join_all(uploads) => assert!(answers.iter().all(|it| it.is_settled)),
+                answers = join_all(uploads) => assert!(answers.iter().all(|it| it.is_settled == is_serving)),
                 () = serve_commands => unreachable!("the handle is alive"),
             }
         });
@@ -76,5 +78,11 @@ fn count_commands(count_per_ms: u64) -> usize {
 
 #[test]
 fn commands_to_the_event_loop_do_not_grow_with_the_uploads() {
-    assert_eq!([1, 5].map(count_commands), [20 * 6; 2]);
+    assert_eq!([1, 5].map(|count_per_ms| count_commands(count_per_ms, true)), [20 * 6; 2]);
+}
+
+/// Such a server submits no note.
+#[test]
+fn server_that_is_catching_up_at_the_release_confirms_no_padding() {
+    assert_eq!(count_commands(1, false), 0);
 }
