@@ -18,6 +18,7 @@ Suspicions from model-run tests and readings that nobody has tried yet. Some dat
 
 ## Seen once, or read
 
+- `a_lag_report_during_its_turn_saves_no_combiner_from_its_penalty` allows two stalled batches of 24, although one batch in 16 ends a penalty. It had three after a change that only added a metered hash, so any change of the simulation's timing may fail it.
 - With relays at 1 Mbit/s under 50 sends and 50 fetches a second, 18 of 20 `qcf send` were refused while reads continued. M14 allows that.
 - The network stalled in one of 28 runs in which all old servers died just after a handover to a larger roster. That is beyond the old roster's fault limit.
 - A proof of 200 kB with 40 servers at 32 kbit/s was not run to its end, nor one with 13 lying intakes.
