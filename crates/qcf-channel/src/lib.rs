@@ -40,7 +40,10 @@ use bytes::Bytes;
 pub use connection::{Connection, ConnectionOptions, MAX_FRAME_BYTES, StreamResponse};
 pub use descriptors::{DescriptorLimitError, get_spare_descriptor_count};
 pub use http::StatusCode;
-pub use https::{CA_FILE_VARIABLE, CertificateFileError, HttpsHandshake, trust_authorities};
+pub use https::{
+    CA_FILE_VARIABLE, CertificateFileError, HttpsHandshake, trust_authorities,
+    verify_certificate_chain,
+};
 #[cfg(feature = "service")]
 pub use listener::{
     Limits, Listener, ListenerStatus, Responder, Segment, Service, Website, serve, serve_https,
@@ -110,6 +113,10 @@ pub enum ChannelError {
     OutdatedRelay,
     #[error("its web server does not offer HTTP/2")]
     NoHttp2,
+    #[error(
+        "its web server closes the connection after one request; its operator must turn on keep-alive"
+    )]
+    NoKeepAlive,
     #[error("its web server answered with status {status} in place of the relay")]
     WebServer { status: StatusCode },
     #[error("the greeting was refused with status {status}")]

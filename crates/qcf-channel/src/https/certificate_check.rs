@@ -21,7 +21,7 @@ use tokio_rustls::rustls::{
     server::ParsedCertificate,
 };
 
-use crate::tls_provider::CLIENT_PROVIDER;
+use crate::{ChannelError, tls_provider::CLIENT_PROVIDER};
 
 /// Names a PEM file of further authorities, such as that of a test site.
 pub const CA_FILE_VARIABLE: &str = "QCF_CA_FILE";
@@ -61,6 +61,16 @@ pub fn apply_ca_file_variable() -> Result<(), CertificateFileError> {
         Err(error) => Err(CertificateFileError { path, cause: error.to_string() }),
     };
     RESULT.get_or_init(|| path().map_or(Ok(()), |path| trust_file(path.into()))).clone()
+}
+
+/// Fails unless a client with this process's authorities accepts `chain` for its names at Unix time `time`.
+pub fn verify_certificate_chain(
+    chain: &[CertificateDer<'_>],
+    time: Duration,
+) -> Result<(), ChannelError> {
+    apply_ca_file_variable()?;
+    let (leaf, intermediates) = chain.split_first().ok_or(Error::NoCertificatesPresented)?;
+    Ok(verify_chain(&leaf.try_into()?, intermediates, UnixTime::since_unix_epoch(time))?)
 }
 
 /// The verifier of one connection.

@@ -1,6 +1,12 @@
 //! A client's handshake with a relay: TLS, and then the greeting.
 
-use std::{net::Ipv4Addr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    net::Ipv4Addr,
+    pin::pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use h2::client::SendRequest;
@@ -20,7 +26,7 @@ use tokio_rustls::{
 use tokio_util::io::InspectReader;
 
 use super::{
-    APPLICATION_PROTOCOLS, MAX_HEADER_LIST_BYTES, RelayProof, SessionId,
+    APPLICATION_PROTOCOLS, MAX_RESPONSE_HEADER_LIST_BYTES, RelayProof, SessionId,
     certificate_check::{CertificateCheck, apply_ca_file_variable},
     early_greeting::create_observer,
     hash_certificate,
@@ -92,8 +98,8 @@ impl HttpsHandshake {
         let leaf = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate = hash_certificate(leaf.ok_or(Error::NoCertificatesPresented)?);
         let (observe, early_greeting) = create_observer();
-        let (sender, mut connection) = create_http2_builder(options)
-            .max_header_list_size(MAX_HEADER_LIST_BYTES)
+        let (mut sender, mut connection) = create_http2_builder(options)
+            .max_header_list_size(MAX_RESPONSE_HEADER_LIST_BYTES)
             .handshake(InspectReader::new(stream, observe))
             .await?;
         let session: SessionId = rand::random();
@@ -108,6 +114,15 @@ impl HttpsHandshake {
             result = verify => result,
             result = &mut connection => Err(result.map_or_else(Into::into, |()| ChannelError::Closed)),
         };
+        if !is_pinned
+            && matches!(
+                verified,
+                Ok(VerifiedGreeting { is_early: false, .. }) | Err(ChannelError::Closed)
+            )
+            && has_graceful_go_away(&mut sender)
+        {
+            return Err(ChannelError::NoKeepAlive);
+        }
         let VerifiedGreeting { proof, content, is_early } =
             verified.map_err(|error| describe_web_server(is_pinned, error))?;
         if (is_pinned || is_early) && proof.certificate != certificate {
@@ -136,6 +151,14 @@ fn create_connector(check: Arc<CertificateCheck>) -> Result<TlsConnector, Error>
         .with_no_client_auth();
     config.alpn_protocols = APPLICATION_PROTOCOLS.map(<[u8]>::to_vec).into();
     Ok(Arc::new(config).into())
+}
+
+/// Returns whether the listener has said, without an error, that it takes no further request.
+fn has_graceful_go_away(sender: &mut SendRequest<Bytes>) -> bool {
+    matches!(
+        sender.poll_ready(&mut Context::from_waker(Waker::noop())),
+        Poll::Ready(Err(error)) if error.is_go_away() && error.reason() == Some(h2::Reason::NO_ERROR)
+    )
 }
 
 async fn request_greeting(

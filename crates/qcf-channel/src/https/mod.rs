@@ -12,7 +12,9 @@ mod proof;
 use http::HeaderName;
 
 pub use self::{
-    certificate_check::{CA_FILE_VARIABLE, CertificateFileError, trust_authorities},
+    certificate_check::{
+        CA_FILE_VARIABLE, CertificateFileError, trust_authorities, verify_certificate_chain,
+    },
     early_greeting::encode_early_greeting,
     handshake::HttpsHandshake,
     proof::{RelayProof, hash_certificate},
@@ -28,8 +30,10 @@ pub const ROUTE_HEADER: HeaderName = HeaderName::from_static("x-route");
 /// The relay's status. A response without it is not the relay's.
 pub const STATUS_HEADER: HeaderName = HeaderName::from_static("x-status");
 
-/// Holds a browser's cookies, and the fields that a site adds to each response.
+/// Holds a browser's cookies.
 pub const MAX_HEADER_LIST_BYTES: u32 = 16 << 10;
+/// Holds the fields that a site adds to each response. Chromium has the same limit, so no site can exceed it.
+const MAX_RESPONSE_HEADER_LIST_BYTES: u32 = 256 << 10;
 
 /// Random for each connection. It tells a relay behind a web server which requests share one, and
 /// nobody can guess another client's.

@@ -135,7 +135,9 @@ async fn dial_server(config: &ImapConfig, route: &Route) -> io::Result<TcpStream
             Err(_) => format!("{host}:{port}"),
         };
         match proxy.connect(&target).await {
-            Err(error) if is_loopback && !matches!(error, ProxyError::Proxy(_)) => {}
+            Err(error)
+                if is_loopback
+                    && matches!(error, ProxyError::Target(_) | ProxyError::Closed(_)) => {}
             result => return result.map_err(io::Error::other),
         }
     }

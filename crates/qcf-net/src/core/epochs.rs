@@ -77,7 +77,8 @@ impl Operation {
         let (mut backoff, mut rng) = (create_retry_backoff(self), None);
         let retry = async {
             while let Err(error) = self.try_connect().await {
-                let is_permanent = error.is_relay_mismatch();
+                let is_permanent = error.is_relay_mismatch()
+                    || matches!(error, ErrorKind::ProxyRefusedCredentials(_));
                 self.record_link_failure(error);
                 let rng = rng.get_or_insert_with(|| self.core.create_schedule_rng());
                 let delay = sleep(backoff.draw_delay(rng));

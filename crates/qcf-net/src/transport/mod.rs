@@ -137,6 +137,12 @@ pub enum ErrorKind {
     RelayOverloaded,
     #[error("the proxy is unavailable: {0}")]
     ProxyUnavailable(String),
+    /// Either the proxy or the relay may be the cause: see [`ProxyError::Closed`].
+    #[error("{0}")]
+    ProxyClosedRequest(String),
+    /// A retry is no remedy, and could lock the account.
+    #[error("the proxy is unavailable: {0}")]
+    ProxyRefusedCredentials(String),
     /// The [`DialPolicy`] has refused the connection, so nothing was dialed.
     #[error("this client refuses to connect: {0}")]
     DialRefused(String),
@@ -171,6 +177,8 @@ impl ErrorKind {
                 | Self::RelayOutdated { .. }
                 | Self::RelayOverloaded
                 | Self::ProxyUnavailable(_)
+                | Self::ProxyClosedRequest(_)
+                | Self::ProxyRefusedCredentials(_)
                 | Self::DialRefused(_)
         )
     }

@@ -83,6 +83,7 @@ pub struct Pool {
     relays: Mutex<RelayTable>,
     pub pooling: Pooling,
     pub proxy_address: Option<String>,
+    proxy: Option<ProxyDialer>,
     /// The total of all connections, which share the device's link.
     pub received_bytes: Arc<AtomicU64>,
     /// By relay index and connection index. Each dial runs as a task, so it outlives a call.
@@ -126,6 +127,7 @@ impl Pool {
         let pool = Self {
             relays: Mutex::default(),
             pooling,
+            proxy: proxy_address.clone().map(ProxyDialer::new),
             proxy_address,
             received_bytes: Arc::default(),
             shared_dials: Mutex::default(),
@@ -232,7 +234,7 @@ impl Pool {
     }
 
     fn create_dial(&self, relay_index: usize, meter: Arc<LinkMeter>) -> (Dial, DialProgress) {
-        let proxy = self.proxy_address.clone().map(ProxyDialer::new);
+        let proxy = self.proxy.clone();
         let progress = DialProgress::default();
         let options =
             DialOptions { route: self.get_route(), proxy, meter, progress: progress.clone() };
@@ -341,7 +343,11 @@ impl Relay {
         let result = self.establish_connection(options).await;
         match result {
             Ok(_) => *self.failure_time.lock() = None,
-            Err(ErrorKind::ProxyUnavailable(_)) => {}
+            Err(
+                ErrorKind::ProxyUnavailable(_)
+                | ErrorKind::ProxyClosedRequest(_)
+                | ErrorKind::ProxyRefusedCredentials(_),
+            ) => {}
             Err(_) => self.record_failure(),
         }
         result.map(Arc::new)
@@ -362,6 +368,11 @@ impl Relay {
             Some(proxy) => {
                 proxy.open_tunnel(address, &progress).await.map_err(|error| match error {
                     ProxyError::Proxy(cause) => ErrorKind::ProxyUnavailable(cause),
+                    ProxyError::Credentials(cause) => ErrorKind::ProxyRefusedCredentials(cause),
+                    error @ ProxyError::Closed(_) => ErrorKind::ProxyClosedRequest(format!(
+                        "cannot connect to {}: {error}",
+                        self.entry.address
+                    )),
                     error @ ProxyError::Target(_) => self.describe_failure(error),
                 })?
             }

@@ -344,6 +344,8 @@ impl<'a> Call<'a> {
             | ErrorKind::RelayVersion { .. }
             | ErrorKind::RelayOutdated { .. }
             | ErrorKind::ProxyUnavailable(_)
+            | ErrorKind::ProxyClosedRequest(_)
+            | ErrorKind::ProxyRefusedCredentials(_)
             | ErrorKind::DialRefused(_) => 0,
             _ => 1,
         };
@@ -375,6 +377,8 @@ impl<'a> Call<'a> {
             | ErrorKind::RelayVersion { .. }
             | ErrorKind::RelayOutdated { .. }
             | ErrorKind::ProxyUnavailable(_)
+            | ErrorKind::ProxyClosedRequest(_)
+            | ErrorKind::ProxyRefusedCredentials(_)
             | ErrorKind::DialRefused(_) => self.connector.record_failure(relay_index),
             ErrorKind::QuorumUnreachable => {
                 self.connector.record_failure(relay_index);

@@ -51,6 +51,21 @@ impl Authority {
         let leaf = parameters.signed_by(&key, &self.intermediate).unwrap();
         Certificate { chain: leaf.pem() + &self.intermediate.pem(), key: key.serialize_pem() }
     }
+
+    /// Returns a certificate for `localhost` until 3000, whose intermediate expires in `expiry_year`.
+    pub fn issue_with_new_intermediate(&self, expiry_year: i32) -> Certificate {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters.not_after = date_time_ymd(expiry_year, 1, 1);
+        parameters.distinguished_name.push(DnType::CommonName, "intermediate");
+        let intermediate =
+            CertifiedIssuer::signed_by(parameters, KeyPair::generate().unwrap(), &self.root);
+        let (intermediate, key) = (intermediate.unwrap(), KeyPair::generate().unwrap());
+        let mut parameters = CertificateParams::new(["localhost".into()]).unwrap();
+        parameters.not_after = date_time_ymd(3000, 1, 1);
+        let leaf = parameters.signed_by(&key, &intermediate).unwrap();
+        Certificate { chain: leaf.pem() + &intermediate.pem(), key: key.serialize_pem() }
+    }
 }
 
 impl Certificate {

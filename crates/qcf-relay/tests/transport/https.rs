@@ -160,3 +160,67 @@ async fn renewed_certificate_is_loaded_and_unusable_files_leave_the_previous_one
     wait_until("clients get the new certificate", async || try_read(&cluster).await.is_err()).await;
     read_records(&transport, &cluster.get_server(0), &context, 1).await.unwrap();
 }
+
+/// Starts a relay with `certificate`, and returns it with its admin port.
+async fn start_with_admin(certificate: &Certificate) -> (Cluster, Node) {
+    let (mut cluster, admin) = (prepare_cluster(certificate), Node::reserve_port());
+    cluster.relay_configs[0].admin_listen = Some(admin.get_address());
+    cluster.start_all();
+    let is_listening = async || TcpStream::connect(admin.get_address()).await.is_ok();
+    wait_until("the admin port listens", is_listening).await;
+    (cluster, admin)
+}
+
+async fn get_certificate_value(admin: &Node, name: &str) -> i64 {
+    get_status(admin).await["certificate"][name].as_i64().unwrap()
+}
+
+/// journal/bugs/fixed/transport/https-104.md
+#[tokio::test]
+async fn renewal_that_clients_would_refuse_leaves_the_previous_certificate() {
+    const BEGIN_LINE: &str = "-----BEGIN CERTIFICATE-----";
+    // The relay cannot verify a chain of the second authority, so only its parser protects that.
+    let (trusted, unknown) = (&*AUTHORITY, &Authority::new());
+    let join_blocks: fn(&str) -> String = |chain| chain.replace("-----\n-----", "----------");
+    let cut_in_line: fn(&str) -> String =
+        |chain| chain[..chain.rfind(BEGIN_LINE).unwrap() + 8].into();
+    let cut_after_leaf: fn(&str) -> String =
+        |chain| chain[..chain.rfind(BEGIN_LINE).unwrap()].into();
+    let cases = [
+        (trusted, 3001, join_blocks),
+        (unknown, 3001, join_blocks),
+        (unknown, 3001, cut_in_line),
+        (trusted, 3001, cut_after_leaf),
+        (trusted, 2001, str::to_owned),
+    ];
+    let run_case = async |(authority, year, edit): (&Authority, _, fn(&str) -> String)| {
+        let (cluster, admin) =
+            start_with_admin(&authority.issue_certificate("localhost", 3000)).await;
+        let lifetime_s = get_certificate_value(&admin, "expires_in_s").await;
+        let Certificate { chain, key } = authority.issue_certificate("localhost", year);
+        Certificate { chain: edit(&chain), key }.write_files(&cluster.relay_configs[0]);
+        let is_replaced = async || {
+            get_certificate_value(&admin, "expires_in_s").await.abs_diff(lifetime_s) > 86_400
+        };
+        wait_until("the relay has read the files", async || {
+            is_replaced().await || get_certificate_value(&admin, "reload_failures_total").await > 0
+        })
+        .await;
+        is_replaced().await
+    };
+    assert_eq!(futures::future::join_all(cases.map(run_case)).await, [false; 5]);
+}
+
+/// journal/bugs/fixed/transport/https-107.md
+#[tokio::test]
+async fn lifetime_is_that_of_the_certificates_that_clients_need() {
+    let get_lifetime_years = async |certificate: &Certificate| {
+        let (_cluster, admin) = start_with_admin(certificate).await;
+        get_certificate_value(&admin, "expires_in_s").await / (365 * 86_400)
+    };
+    let expired = AUTHORITY.issue_with_new_intermediate(2001);
+    assert!(get_lifetime_years(&expired).await < 0);
+    let mut certificate = AUTHORITY.issue_with_new_intermediate(2500);
+    certificate.chain = format!("subject=localhost\n{}\n{}", certificate.chain, expired.chain);
+    assert!((300..500).contains(&get_lifetime_years(&certificate).await));
+}

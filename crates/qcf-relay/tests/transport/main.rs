@@ -6,6 +6,7 @@ mod failover;
 mod forwarding;
 mod harness;
 mod hidden_servers;
+mod http_proxy;
 mod https;
 mod keys;
 mod metrics;

@@ -178,6 +178,34 @@ async fn faults_of_a_site_are_not_taken_for_answers_of_its_relay() {
     );
 }
 
+/// Returns the result of a read through a site with `settings`.
+async fn try_read_with_site_settings(settings: &str) -> Result<(), String> {
+    let location = format!("{settings} location /tips {{ proxy_pass http://127.0.0.1:8445; }}");
+    try_read(&start_site("http2", Some(&location)).await.cluster).await
+}
+
+/// journal/bugs/fixed/transport/https-110.md
+#[tokio::test]
+async fn site_may_add_large_cookies_to_each_response() {
+    let value = "a".repeat(3000);
+    let cookies = (0..30).map(|index| format!("add_header Set-Cookie consent{index}={value};"));
+    try_read_with_site_settings(&String::from_iter(cookies)).await.unwrap();
+}
+
+/// journal/bugs/open/transport/https-109.md
+#[tokio::test]
+async fn site_without_keepalive_is_named_as_the_cause() {
+    let error = try_read_with_site_settings("keepalive_timeout 0;").await.unwrap_err();
+    assert!(error.contains("keep-alive"), "{error}");
+}
+
+/// An expected failure: see journal/bugs/open/transport/https-109.md.
+#[tokio::test]
+#[should_panic(expected = "the site carries no read")]
+async fn site_without_keepalive_carries_a_read() {
+    try_read_with_site_settings("keepalive_timeout 0;").await.expect("the site carries no read");
+}
+
 #[tokio::test]
 async fn visitor_gets_an_ordinary_page_directly_and_through_nginx() {
     let mut cluster = prepare_cluster(&AUTHORITY.issue_certificate("localhost", 3000));
@@ -238,10 +266,12 @@ async fn tinyproxy_carries_requests_to_nginx_and_failures_name_their_party() {
         [("", "needs credentials"), ("Ada:wrong@", "refuses the user name")]
     {
         let error = fetch(&site.cluster, credentials).await.unwrap_err();
-        assert!(
-            matches!(&error.kind, ErrorKind::ProxyUnavailable(cause) if cause.contains(expected)),
-            "{error}"
-        );
+        let cause = match (credentials, &error.kind) {
+            ("", ErrorKind::ProxyUnavailable(cause))
+            | ("Ada:wrong@", ErrorKind::ProxyRefusedCredentials(cause)) => cause,
+            _ => panic!("{error:?}"),
+        };
+        assert!(cause.contains(expected), "{error}");
     }
     let closed_port = Node::reserve_port();
     site.cluster.relay_entries[0].address = closed_port.get_address().to_string();

@@ -168,17 +168,24 @@ impl DialRace {
     pub fn record_failure(&mut self, id: DialId, error: ErrorKind, conditions: DialConditions) {
         let Some(Dial { relay_index, start, .. }) = self.running_dials.remove(&id) else { return };
         match error {
-            ErrorKind::ProxyUnavailable(_) if self.may_proxy_have_been_busy(id, start) => {
+            ErrorKind::ProxyUnavailable(_) | ErrorKind::ProxyClosedRequest(_)
+                if self.may_proxy_have_been_busy(id, start) =>
+            {
                 if !self.deferred_relays.contains(&relay_index) {
                     self.deferred_relays.push_back(relay_index);
                 }
                 self.proxy_error = Some(error);
             }
-            ErrorKind::ProxyUnavailable(_) | ErrorKind::DialRefused(_) => {
+            ErrorKind::ProxyUnavailable(_)
+            | ErrorKind::ProxyRefusedCredentials(_)
+            | ErrorKind::DialRefused(_) => {
                 return self.actions.push_back(DialAction::Fail(error));
             }
             _ => {
-                self.proxy_release_time = conditions.now + PROXY_RELEASE_TIME;
+                // A request that the proxy has closed does not occupy it.
+                if !matches!(error, ErrorKind::ProxyClosedRequest(_)) {
+                    self.proxy_release_time = conditions.now + PROXY_RELEASE_TIME;
+                }
                 self.proxy_error = None;
                 if self.relay_errors.iter().all(|(index, _)| *index != relay_index) {
                     self.relay_errors.push((relay_index, error));

@@ -54,10 +54,14 @@ impl<'a> HttpProxy<'a> {
             .map_err(|timeout| ProxyError::Target(timeout.to_string()))?;
         let cause = match status {
             Ok(200..300) => return Ok(socket),
-            Ok(401 | 407) if self.credentials.is_some() => "it refuses the user name or password",
+            Ok(401 | 407) if self.credentials.is_some() => {
+                let cause = format!("{}: it refuses the user name or password", self.endpoint);
+                return Err(ProxyError::Credentials(cause));
+            }
             Ok(401 | 407) => "it needs credentials, as in http://USER:PASSWORD@HOST:PORT",
             Ok(status) => return Err(ProxyError::Target(format!("it gave status {status}"))),
-            Err(_) => WRONG_PROTOCOL,
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => WRONG_PROTOCOL,
+            Err(_) => return Err(ProxyError::Closed(self.endpoint.into())),
         };
         Err(blame_proxy(self.endpoint, cause))
     }
@@ -73,25 +77,35 @@ impl<'a> HttpProxy<'a> {
     }
 }
 
-/// Consumes no byte after the head, since a mail server may have sent its own.
+/// Returns the status of the final response. Consumes no byte after its head, since a mail server may have
+/// sent its own. Fails with [`io::ErrorKind::InvalidData`] if bytes arrive that are no whole response.
 async fn read_status(socket: &mut TcpStream) -> io::Result<u16> {
-    let (mut head, mut length) = (vec![0; MAX_HEAD_BYTES], 0);
-    loop {
-        let end = length + socket.peek(&mut head[length..]).await?;
+    let mut parser = httparse::ParserConfig::default();
+    parser.allow_obsolete_multiline_headers_in_responses(true);
+    // Interim responses take the bytes before `start`.
+    let (mut heads, mut start, mut length) = (vec![0; MAX_HEAD_BYTES], 0, 0);
+    while length < MAX_HEAD_BYTES {
+        let end = length + socket.peek(&mut heads[length..]).await?;
         let mut fields = [httparse::EMPTY_HEADER; MAX_FIELD_COUNT];
         let mut response = httparse::Response::new(&mut fields);
-        let (end, status) = match response.parse(&head[..end]).map_err(io::Error::other)? {
-            httparse::Status::Complete(end) => (end, response.code),
-            httparse::Status::Partial if end > length => (end, None),
-            httparse::Status::Partial => return Err(io::ErrorKind::UnexpectedEof.into()),
+        let (end, status) = match parser.parse_response(&mut response, &heads[start..end]) {
+            Ok(httparse::Status::Complete(size)) => (start + size, response.code),
+            Ok(httparse::Status::Partial) if end > length => (end, None),
+            Ok(httparse::Status::Partial) if end == start => {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            _ => break,
         };
-        socket.read_exact(&mut head[length..end]).await?;
+        socket.read_exact(&mut heads[length..end]).await?;
+        length = end;
         match status {
+            // After status 101, the connection has another protocol.
+            Some(100 | 102..200) => start = end,
             Some(status) => return Ok(status),
-            None if end == MAX_HEAD_BYTES => return Err(io::ErrorKind::InvalidData.into()),
-            None => length = end,
+            None => {}
         }
     }
+    Err(io::ErrorKind::InvalidData.into())
 }
 
 #[cfg(test)]

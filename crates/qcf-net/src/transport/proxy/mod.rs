@@ -3,15 +3,16 @@
 //! A proxy's *address* is `host:port` for SOCKS5, and `http://[user:password@]host:port` for HTTP.
 
 mod http;
+mod login_backoff;
 mod socks5;
 
-use std::fmt::Display;
+use std::{fmt::Display, sync::Arc};
 
 use qcf_channel::connect_tcp;
 use qcf_protocol::endpoint::is_endpoint;
 use tokio::net::TcpStream;
 
-use self::http::HttpProxy;
+use self::{http::HttpProxy, login_backoff::LoginBackoff};
 use super::dial::{DialProgress, Route, Stage};
 
 const HTTP_PREFIX: &str = "http://";
@@ -20,6 +21,8 @@ const HTTP_PREFIX: &str = "http://";
 #[derive(Clone)]
 pub struct ProxyDialer {
     address: String,
+    /// Clones share it.
+    login_backoff: Arc<LoginBackoff>,
 }
 
 /// Why [`ProxyDialer::connect`] failed, by the party at fault.
@@ -27,6 +30,16 @@ pub struct ProxyDialer {
 pub enum ProxyError {
     #[error("the proxy is unavailable: {0}")]
     Proxy(String),
+    /// The proxy has refused the user name or the password, now or so recently that they were not sent.
+    #[error("the proxy is unavailable: {0}")]
+    Credentials(String),
+    /// The proxy at this endpoint has closed the connection in place of an answer. Some do that if they block
+    /// the target, and others while they are busy.
+    #[error(
+        "the proxy closed the connection without an answer: {0} blocks that address, is busy, or is not an \
+         HTTP proxy"
+    )]
+    Closed(String),
     #[error("the proxy does not reach it: {0}")]
     Target(String),
 }
@@ -65,7 +78,7 @@ pub(super) fn select_route(address: Option<&str>) -> Route {
 
 impl ProxyDialer {
     pub fn new(address: String) -> Self {
-        Self { address }
+        Self { address, login_backoff: Arc::default() }
     }
 
     /// Connects to `target`, which has the form `host:port`, under the idle timeout of a dial. The
@@ -81,7 +94,9 @@ impl ProxyDialer {
         progress: &DialProgress,
     ) -> Result<TcpStream, ProxyError> {
         match self.address.strip_prefix(HTTP_PREFIX).map(HttpProxy::parse) {
-            Some(Some(proxy)) => proxy.open_tunnel(target, progress).await,
+            Some(Some(proxy)) => {
+                self.login_backoff.run_login(proxy.open_tunnel(target, progress)).await
+            }
             Some(None) => Err(blame_proxy(&format_proxy_url(&self.address), "invalid URL")),
             None => socks5::open_tunnel(&self.address, target, progress).await,
         }
