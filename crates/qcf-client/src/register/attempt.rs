@@ -51,9 +51,11 @@ pub(super) struct Attempt {
     /// What the codes or the email prove.
     pub claim: Claim,
     device_seed: DeviceSeed,
-    /// Whether a quorum has accepted the request for a challenge mail.
+    /// Whether a quorum has accepted the request for a challenge mail. An overload resets it, so that the
+    /// next call repeats that request.
     pub is_challenged: bool,
-    /// The candidates for the servers' codes, by the index that their mail names.
+    /// The candidates for the servers' codes, by the index that their mail names. The first server
+    /// that accepts the request for its mail gets an empty entry, and no entry is removed.
     pub codes: BTreeMap<ServerIndex, BTreeSet<CodeMac>>,
     pub notice: Option<PostedNotice>,
     pub device_name: DeviceName,
@@ -425,7 +427,7 @@ impl Profile {
         let attempt = self.read(|transaction| transaction.get::<Attempt>(&()))?;
         Ok(attempt.map(|attempt| UnfinishedRegistration {
             address: attempt.claim.address.clone(),
-            uses_codes: attempt.is_challenged,
+            uses_codes: attempt.is_challenged || !attempt.codes.is_empty(),
             is_revoking: attempt.claim.scope.is_revoking,
             code_count: attempt.codes.values().filter(|codes| !codes.is_empty()).count(),
         }))

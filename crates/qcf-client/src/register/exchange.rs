@@ -261,6 +261,9 @@ impl Session<'_> {
             RegistrationResponse::Accepted => self.state.send_modify(|state| {
                 let server = &mut state.servers[usize::from(index)];
                 (server.status, server.is_challenged) = (Status::AwaitingProof, true);
+                if state.attempt.codes.is_empty() {
+                    state.edit_attempt().codes.entry(index).or_default();
+                }
                 let challenged_count =
                     state.servers.iter().filter(|server| server.is_challenged).count();
                 if !state.attempt.is_challenged

@@ -12,6 +12,7 @@ use qcf_mail::proof::ProofText;
 use qcf_protocol::{
     Address,
     registration::{Claim, DeviceName, RevocationList},
+    roster::get_fault_limit,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -153,12 +154,14 @@ async fn run_attempt(
             Some(()) = discard => Err(RegisterError::Replaced),
         };
         state.send_modify(|state| {
-            // The servers that have refused mail no code unless the next call asks them again.
+            // The servers that have refused mail no code unless the next call asks them again. Up to f
+            // refusals can all be lies.
+            let overloaded_count = state.servers.iter().filter(|it| it.is_overloaded).count();
             let lacks_quorum = matches!(
                 result,
                 Err(RegisterError::Overloaded { .. } | RegisterError::NoQuorum { .. })
             );
-            if lacks_quorum && state.servers.iter().any(|server| server.is_overloaded) {
+            if lacks_quorum && overloaded_count > get_fault_limit(state.servers.len()) {
                 state.edit_attempt().is_challenged = false;
             }
             state.is_finished = true;

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     ops::ControlFlow,
-    sync::{Arc, Once},
+    sync::{
+        Arc, Once,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -76,6 +79,11 @@ async fn resume(
     client.register(&get_reporter(), Proof::Challenge(&mut source), &options, |_| {}).await
 }
 
+/// Returns whether the page shows the forms for codes.
+fn is_taking_codes(fixture: &Arc<Fixture>) -> bool {
+    open_client(fixture).get_profile().get_unfinished_registration().unwrap().unwrap().uses_codes
+}
+
 #[track_caller]
 fn get_code_counts(result: Result<Registered, Error>) -> (usize, usize) {
     match result.err() {
@@ -96,6 +104,7 @@ async fn call_after_an_overload_asks_for_the_missing_mails() {
     let options = RegisterOptions { resend: true, ..RegisterOptions::default() };
     let error = resume(&fixture, codes, options).await.err();
     assert!(matches!(error, Some(Error::Register(RegisterError::Overloaded { .. }))), "{error:?}");
+    assert!(is_taking_codes(&fixture));
 
     let (sender, mut challenged_servers) = mpsc::unbounded_channel();
     let record_challenge: Lie = Arc::new(move |index, request, response| {
@@ -108,6 +117,36 @@ async fn call_after_an_overload_asks_for_the_missing_mails() {
     assert_eq!(get_code_counts(resume(&fixture, [], RegisterOptions::default()).await), (1, 0));
     let indexes = std::iter::from_fn(|| challenged_servers.try_recv().ok());
     assert_eq!(BTreeSet::from_iter(indexes), [0, 1, 2].into());
+}
+
+/// journal/bugs/fixed/client/register-301.md
+#[tokio::test(flavor = "multi_thread")]
+async fn one_claim_of_overload_beside_a_lost_quorum_changes_nothing_for_the_next_call() {
+    let fixture = Fixture::start(4).await;
+    assert_eq!(get_code_counts(resume(&fixture, [], RegisterOptions::default()).await), (0, 0));
+    let codes = fixture.read_codes(4).await.into_iter().filter(|code| code.server_index < 3);
+    // Servers 1 and 2 ask for retries until the client has repeated the request that server 0 has refused.
+    let claim_count = Arc::new(AtomicUsize::new(0));
+    let lose_quorum: Lie = Arc::new(move |index, _, _| {
+        Some(match claim_count.fetch_add(usize::from(index == 0), Relaxed) {
+            _ if index == 0 => Refused(Refusal::Overloaded),
+            0 | 1 => Refused(Refusal::FutureTime),
+            _ => Accepted,
+        })
+    });
+    fixture.lies.lock().extend((0..3).map(|index| (index, lose_quorum.clone())));
+    let error = resume(&fixture, codes, RegisterOptions::default()).await.err();
+    assert!(matches!(error, Some(Error::Register(RegisterError::NoQuorum { .. }))), "{error:?}");
+    assert!(is_taking_codes(&fixture));
+
+    let forbid_challenge: Lie = Arc::new(|_, request, _| {
+        assert!(!matches!(request.step, Step::Challenge(_)), "the mail is requested again");
+        Some(Accepted)
+    });
+    fixture.lies.lock().extend((0..4).map(|index| (index, forbid_challenge.clone())));
+    // With server 2 rejected, the call needs the code of server 3.
+    fixture.lies.lock().retain(|index, _| *index >= 2);
+    get_code_counts(resume(&fixture, [], RegisterOptions::default()).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
