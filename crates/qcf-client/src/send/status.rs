@@ -143,7 +143,7 @@ impl SendStatus {
     }
 
     /// Returns an agreed time near the send. A later part's slot or a receipt can be hours after it.
-    pub(crate) fn find_send_time_ms(&self) -> Option<u64> {
+    pub fn find_send_time_ms(&self) -> Option<u64> {
         let Self::Saved(proof) = self else {
             let state = &self.get_pending_receipt()?.state;
             return Some(state.upload_deadline_ms.saturating_sub(state.end_ms - state.start_ms));

@@ -30,7 +30,8 @@ pub struct Drafts {
 #[derive(Clone, PartialEq, Eq)]
 pub enum Feedback {
     DraftSaved,
-    /// The writer may send the draft all the same, or with `is_queued` queue it.
+    /// The writer may send the draft all the same, or with `is_queued` queue it. It ends with an edit that
+    /// changes the warning.
     SendWarning {
         text: String,
         is_queued: bool,
@@ -153,9 +154,16 @@ impl App {
             let report_copy = |id| (id, Some(self.drafts.report_copy(id, &conflict.cause)));
             return Ok(conflict.copy_id.map(report_copy));
         }
-        if post.is_edited()
-            && matches!(self.drafts.get_feedback(&id), Some(Feedback::InvalidInput(_)))
-        {
+        let is_outdated = match self.drafts.get_feedback(&id).filter(|_| post.is_edited()) {
+            Some(Feedback::InvalidInput(_)) => true,
+            Some(Feedback::SendWarning { text, .. }) => {
+                let client = self.client.clone();
+                let describe = move || describe_send_warnings(&client, &post.draft, false);
+                run_blocking(describe).await != Some(text)
+            }
+            _ => false,
+        };
+        if is_outdated {
             self.drafts.set_feedback(id, None);
         }
         Ok(Some((id, None)))

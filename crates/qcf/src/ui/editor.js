@@ -9,6 +9,8 @@ const form = document.getElementById("editor");
 const { draft_id: draftId, version } = form.elements;
 const counter = document.getElementById("size");
 let savedText = encodeText();
+// The note whose records the counter has.
+let measuredNote = form.elements.note.value;
 let lastSave = Promise.resolve();
 let autosaveTimer;
 
@@ -36,7 +38,7 @@ function saveDraft() {
 
 async function postDraft() {
   if (!(await verifyLaunch())) return showProblem("unsaved", false);
-  const text = encodeText();
+  const [text, note] = [encodeText(), form.elements.note.value];
   const body = `draft_id=${draftId.value}&version=${version.value}&${text}`;
   const response = await fetch("autosave", { method: "POST", body });
   const storedId = response.headers.get("qcf-draft-id");
@@ -52,8 +54,10 @@ async function postDraft() {
   if (response.headers.has("qcf-note-size")) {
     counter.textContent = response.headers.get("qcf-note-size");
     counter.className = response.headers.get("qcf-note-tone");
+    measuredNote = note;
     showCharacterCount();
   }
+  if (storedId && !response.headers.has("qcf-has-warning")) withdrawSendWarning();
   if (response.headers.has("qcf-is-dequeued")) showProblem("dequeued", true);
   const isSaved = response.ok || response.status === STATUS_CONFLICT;
   if (isSaved && text !== savedText) document.getElementById("invalid")?.classList.add("outdated");
@@ -71,10 +75,21 @@ function showProblem(id, isShown) {
   document.getElementById(id).hidden = !isShown;
 }
 
-// Only `qcf ui` can compress the note, so the rest of the counter follows with the next save.
+function withdrawSendWarning() {
+  for (const element of document.querySelectorAll(".send-warning")) element.classList.add("outdated");
+  const queueButton = document.getElementById("queue-anyway");
+  if (queueButton) Object.assign(queueButton, { textContent: "Queue", value: "true" });
+}
+
+// Only `qcf ui` can compress the note, so the rest of the counter is invisible until the next save.
 function showCharacterCount() {
-  const count = [...form.elements.note.value].length;
-  counter.textContent = counter.textContent.replace(/^\d+ \w+/, `${count} character${count === 1 ? "" : "s"}`);
+  const note = form.elements.note.value;
+  const count = [...note].length;
+  const records = Object.assign(document.createElement("span"), {
+    textContent: counter.textContent.replace(/^\d+ \w+/, ""),
+    className: note === measuredNote ? "" : "outdated",
+  });
+  counter.replaceChildren(`${count} character${count === 1 ? "" : "s"}`, records);
 }
 
 form.addEventListener("input", () => {

@@ -525,6 +525,28 @@ def check_counter_follows_the_note(browser: Browser) -> None:
         expect(counter).to_have_class("danger")
 
 
+def check_counter_and_question_claim_nothing_of_an_earlier_note(browser: Browser) -> None:
+    with launch_ui() as url:
+        page = open_tab(browser, url + "write")
+        page.locator("#address").fill(ADDRESS)
+        routes = hold_next_request(page, "autosave")
+        page.locator("#note").fill("é" * 700)
+        route = wait_for_item(page, routes)
+        assert page.locator("#size").inner_text() == "700 characters"
+        route.continue_()
+        expect(page.locator("#size")).to_contain_text("in 2 records", use_inner_text=True)
+        for name in ("Send", "Queue"):
+            page.locator("#note").fill("é" * 700)
+            click(page, name)
+            question = page.get_by_text("Nothing was sent yet")
+            expect(question).to_be_visible()
+            page.locator("#note").fill("short")
+            expect(question).to_be_hidden()
+            expect(page.get_by_role("button", name=f"{name} anyway")).to_have_count(0)
+            page.reload()
+            expect(question).to_have_count(0)
+
+
 def check_prepared_send_ends_at_accepted(browser: Browser) -> None:
     with launch_ui() as url:
         page = open_tab(browser, url + "write")
@@ -532,6 +554,7 @@ def check_prepared_send_ends_at_accepted(browser: Browser) -> None:
         page.locator("#address").fill("ada@news.example")
         page.locator("#note").fill("typed meanwhile")
         expect(page.locator("#preparation")).to_contain_text("Prepared.")
+        expect(page.locator("#preparation")).to_contain_text("a longer note still needs")
         page.get_by_role("button", name="Send", exact=True).click()
         status = page.get_by_role("status")
         expect(status).to_contain_text("Accepted You are done, and can go offline.")

@@ -94,6 +94,43 @@ fn page_queues_lists_cancels_and_syncs() {
     page.expect(200, "Collect the receipt");
 }
 
+/// journal/bugs/fixed/page/page-108.md and page-110.md
+#[test]
+fn page_tells_the_queue_from_sent_notes_and_says_why_a_button_has_done_nothing() {
+    let cluster = TestCluster::launch_with(4, |spec| spec.slot_settings.slot_s = 3600);
+    let source = cluster.create_client("source");
+    queue_note(&source, REPORTER, "accepted");
+    wait_until("a sync has sent the note", || {
+        source.run(&["sync"]).expect_json(0)["upload"]["queued_count"] == 0
+    });
+    queue_note(&source, REPORTER, "waiting");
+    let ui = TestUi::launch(&source);
+    let page = ui.get("sent");
+    let id = page.find_between("href=\"record?id=", "\"");
+    let collect = || {
+        let response = ui.post(&format!("collect?id={id}"), "");
+        ui.get(response.find_between("location: ", "\r")).text
+    };
+    let early_text = collect();
+    cluster.list_relays().iter().for_each(|relay| relay.kill().unwrap());
+    let outage_text = std::thread::scope(|scope| {
+        scope.spawn(|| ui.post("sync", ""));
+        collect()
+    });
+    let profile = qcf_client::Profile::open(&source.profile, None).unwrap();
+    let status = profile.get_outbox_entry(&id.parse().unwrap()).unwrap().unwrap().status;
+    let thread_time = qcf_client::explanation::format_time(status.find_send_time_ms().unwrap());
+    let results = [
+        page.text.contains(&format!("<small>{}", &thread_time[.."2000-01-01 00:00".len()])),
+        page.find_between("Queued: open one", ">accepted<").contains("<h2>"),
+        page.text.contains("that you gave `qcf ui`"),
+        early_text.contains("There is no receipt yet"),
+        outage_text.contains("the network did not answer"),
+        ui.get("sent").text.contains("has failed. This device cannot reach the network"),
+    ];
+    assert_eq!(results, [true; 6]);
+}
+
 /// journal/bugs/fixed/client/clients-10.md
 #[cfg(target_os = "linux")]
 #[test]

@@ -99,6 +99,28 @@ fn unknown_send_is_resolved_on_request_and_that_is_offered_before_a_resend() {
     assert_eq!(list_outcomes(&outbox), json!(vec!["saved"; 4]));
 }
 
+/// journal/bugs/fixed/page/page-301.md
+#[test]
+fn page_sends_a_note_that_may_be_lost_again_once_and_after_a_confirmation() {
+    let cluster = TestCluster::launch(4);
+    let source = cluster.create_client("source");
+    let id = source.send_without_receipt(REPORTER, "tip");
+    let (ui, action) = (TestUi::launch(&source), format!("resend?id={id}"));
+    ui.get(&format!("record?id={id}")).expect(200, &action);
+    let press_button = || ui.post(&action, "").find_between("location: ", "\r").to_owned();
+    let link = press_button();
+    assert_eq!(press_button(), link);
+    ui.get(&link).expect(200, "tip</textarea>");
+    let form = format!("draft_id={}&address={REPORTER}&note=tip", link.split_once('=').unwrap().1);
+    let page = ui.submit_draft(&form);
+    page.expect(200, "You have sent this note before");
+    let warning = page.find_between("name=\"confirmed_warning\" value=\"", "\"");
+    ui.submit_draft(&format!("{form}&confirmed_warning={warning}")).expect(200, ">Saved<");
+    ui.get(&press_button()).expect(200, ">Saved<");
+    let outbox = source.run(&["outbox"]).expect_json(0);
+    assert_eq!(list_outcomes(&outbox), json!(["unknown", "saved"]));
+}
+
 #[test]
 fn failed_resend_whose_original_is_found_saved_needs_a_confirmation() {
     let cluster = TestCluster::launch(4);

@@ -682,6 +682,7 @@ fn no_tab_loses_text_or_a_click_in_chromium() {
         "no_text_reaches_a_later_listener",
         "wipe_names_the_running_send",
         "counter_follows_the_note",
+        "counter_and_question_claim_nothing_of_an_earlier_note",
     ];
     run_tab_checks(&cluster.create_client("source"), &names);
 }

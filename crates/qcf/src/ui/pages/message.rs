@@ -7,7 +7,7 @@ use super::{
     AppState, IdQuery, Query,
     bulk::{DELETED_REPLIES_TEXT, KEPT_FOLLOW_UPS_TEXT},
     inbox_view::InboxView,
-    sent::{render_restored_badge, render_session_key, render_status_badge},
+    sent::{RESTORED_EXCERPT_TEXT, render_restored_badge, render_session_key, render_status_badge},
     write::{DraftQuery, render_reply_form},
 };
 use crate::{
@@ -119,6 +119,7 @@ fn render_thread_entry(entry: &ThreadEntry, opened: &Message, view: InboxView) -
                     (sent.time_ms.map(render_time).unwrap_or_default())
                 }
                 (render_note(&sent.note))
+                @if sent.status.is_none() { p.hint { "Restored from a codename. " (RESTORED_EXCERPT_TEXT) } }
             }
         },
         ThreadEntry::Received(message) => html! {

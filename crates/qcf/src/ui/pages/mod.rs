@@ -67,6 +67,7 @@ pub fn create_router() -> Router<Arc<App>> {
         .route("/sent", get(sent::show_outbox))
         .route("/search-logs", post(sent::search_unknown_records))
         .route("/record", get(sent::show_entry))
+        .route("/resend", post(sent::open_resend_draft))
         .route("/receipt", get(sent::download_receipt))
         .route("/delete-record", post(sent::delete_entry))
         .route("/servers", get(servers::show_health))

@@ -4,7 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use axum::response::{IntoResponse, Redirect};
 use maud::{Markup, html};
-use qcf_client::{Digest, Draft, FetchOptions};
+use qcf_client::{
+    Digest, Draft, Error, FetchOptions, core::UnknownCause, explanation::describe_outage,
+};
 
 use super::{
     AppState, IdQuery, Query,
@@ -22,9 +24,10 @@ use crate::{
 
 /// The browser waits for the sync, and the work of a long note continues in the next one.
 const SYNC_TIME_BUDGET: Duration = Duration::from_secs(30);
-const SYNC_TEXT: &str = "A sync sends one queued note, usually the second sync after you have queued it. It looks \
-    the same with a note and without, so run `qcf sync` on a timer, also when nothing is queued. A sync at an \
-    unusual time can draw attention.";
+const SYNC_TEXT: &str = "A sync sends one queued note, usually the second sync after you have queued it. Sync now \
+    runs one, but a sync at an unusual time can draw attention. It looks the same with a note and without, so it is \
+    safer to run one on a timer, also when nothing is queued. The command is `qcf sync`, with the options for the \
+    profile and the network that you gave `qcf ui`.";
 
 /// What the last sync of this page has done. It is shown until the queue changes.
 #[derive(Clone)]
@@ -52,6 +55,9 @@ pub async fn run_sync(app: AppState) -> PageResult {
                 sentences.fold("has ended.".to_owned(), |text, it| text + " " + &it)
             }
             Ok(None) => format!("has ended. {UNKNOWN_UPLOAD_TEXT}"),
+            Err(Error::Timeout(error)) => {
+                format!("has failed. {} Queued notes wait for the next.", describe_outage(&error))
+            }
             Err(error) => format!("has failed: {error}. Queued notes wait for the next."),
         };
         let time = format_time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
@@ -64,8 +70,11 @@ pub async fn run_sync(app: AppState) -> PageResult {
 
 /// Collects the receipts of the queued notes, and returns to entry `id`.
 pub async fn collect_receipts(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
-    app.client.collect_all_receipts().await?;
-    Ok(Redirect::to(&format!("record?id={id}")).into_response())
+    let failure = match app.client.collect_all_receipts().await? {
+        Some(UnknownCause::Timeout(_)) => "no_answer",
+        _ => "no_receipt",
+    };
+    Ok(Redirect::to(&format!("record?id={id}&collection={failure}")).into_response())
 }
 
 /// Removes the queued drafts from `drafts`, and returns them.

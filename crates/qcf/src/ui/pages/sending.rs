@@ -65,7 +65,7 @@ pub async fn prepare_send(app: AppState) -> PageResult {
     // On a task of its own, since pressing Send ends this request.
     let result = tokio::spawn(async move { app.client.prepare_send().await }).await??;
     Ok(match result {
-        Ok(()) => "Prepared. Your next send skips that work.",
+        Ok(()) => "Prepared. Your next send skips the work for one record, and a longer note still needs it for the others.",
         Err(refusal) => describe_refusal(&refusal),
     }
     .into_response())

@@ -8,8 +8,8 @@ use axum::{
 };
 use maud::{Markup, html};
 use qcf_client::{
-    BackupStatus, Digest, DraftStatus, OutboxEntry, Profile, ProfileError, Receipt, Recipient,
-    SearchResult, SendStatus, SentNote, SessionKey,
+    BackupStatus, Digest, DraftStatus, Error, InputError, OutboxEntry, Profile, ProfileError,
+    Receipt, Recipient, SearchResult, SendStatus, SentNote, SessionKey,
     explanation::{
         FOLLOW_UP_LOSS_TEXT, describe_entry, describe_reply_retention, describe_search_result,
         get_status_name,
@@ -21,7 +21,7 @@ use super::{
     AppState, IdQuery, Query,
     pagination::{PAGE_SIZE, PageQuery, Pagination},
     queue::render_queue,
-    write::{filter_drafts, format_draft_link, render_draft_list},
+    write::{filter_drafts, format_draft_link, redirect_to_draft, render_draft_list},
 };
 use crate::{
     describe::{encode_session_key, format_time},
@@ -41,6 +41,8 @@ const REFRESHES_PER_SLOT: u64 = 40;
 const OVERDUE_DELAY_MS: u64 = 20_000;
 /// While only a backup is unfinished.
 const BACKUP_REFRESH_INTERVAL_S: u64 = 2;
+pub const RESTORED_EXCERPT_TEXT: &str = "A backup holds about the first 300 characters of a note, so a \
+    longer one is cut off here. That does not shorten what the recipient gets.";
 
 #[derive(Deserialize)]
 pub struct EntryQuery {
@@ -50,6 +52,15 @@ pub struct EntryQuery {
     is_too_late: bool,
     /// Why the search that redirected here has left the entry unknown.
     search: Option<SearchFailure>,
+    /// Why the collection that redirected here has left the entry without a receipt, if it has.
+    collection: Option<CollectionFailure>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum CollectionFailure {
+    NoAnswer,
+    NoReceipt,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -87,6 +98,9 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
         0 => app.use_profile(|profile| Ok(profile.list_restored_requests()?)).await?,
         _ => Vec::new(),
     };
+    let queue = render_queue(&app).await?;
+    let has_earlier_list =
+        !(sending_drafts.is_empty() && queue.0.is_empty() && failed_drafts.is_empty());
     let content = html! {
         .heading {
             h1 { "Sent" }
@@ -95,9 +109,9 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
             p.status { "This device keeps each entry until you delete it. The note of a saved one is erased after a month." }
         }
         (render_draft_list("Being sent", &sending_drafts))
-        (render_queue(&app).await?)
+        (queue)
         (render_draft_list("Not sent: open one to send it again", &failed_drafts))
-        @if !failed_drafts.is_empty() && !entries.is_empty() { h2 { "Other notes" } }
+        @if has_earlier_list && !entries.is_empty() { h2 { "Other notes" } }
         @if entries.is_empty() && sending_drafts.is_empty() && failed_drafts.is_empty() && restored.is_empty() {
             .card.empty { p.muted { "Nothing has been sent." } }
         } @else if !entries.is_empty() {
@@ -106,13 +120,13 @@ pub async fn show_outbox(app: AppState, Query(query): Query<PageQuery>) -> PageR
                     @let id = entry.get_id();
                     li { a href={ "record?id=" (id) } { .row {
                         span { strong { (render_title(entry)) } " " (render_status_badge(&entry.status, *backup_status)) }
-                        @if let SendStatus::Saved(proof) = &entry.status { (render_time(proof.checkpoint.header.time_ms)) }
+                        (entry.status.find_send_time_ms().map(render_time).unwrap_or_default())
                     } @if let Some(draft) = draft { (render_note(&draft.note)) } } }
                 }
             }
         }
         (pagination.render(""))
-        @if !restored.is_empty() { h2 { "Restored from a codename" } p.hint { (describe_restored_outcomes(&restored)) } }
+        @if !restored.is_empty() { h2 { "Restored from a codename" } p.hint { (describe_restored_outcomes(&restored)) " " (RESTORED_EXCERPT_TEXT) } }
         @for request in &restored {
             article.card {
                 .row {
@@ -187,7 +201,12 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
             "The note and the receipt are overwritten on this device, which then reads no more replies. Those in the inbox stay. The request is not withdrawn."
         }
     };
-    let warnings = app.use_profile(move |it| Ok(it.list_deletion_warnings(&[id])?)).await?;
+    let mut warnings = app.use_profile(move |it| Ok(it.list_deletion_warnings(&[id])?)).await?;
+    let is_resendable = matches!(
+        entry.status,
+        SendStatus::KeyAbandoned(_) | SendStatus::Incomplete | SendStatus::Unresolvable
+    );
+    warnings.extend(is_resendable.then_some("A draft for sending it again stays under Write."));
     let is_overdue = !shown.is_queued_send && is_receipt_overdue(&app, &entry.status).await?;
     let expiry_ms = entry.get_expiry_ms(app.client.get_core().get_network().get_schedule());
     let search_button = render_action(&format!("search-logs?id={id}"), "Search the mailbox");
@@ -197,6 +216,9 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         }
         @if let Some(text) = search_failure.and_then(|it| describe_search_result(it.to_result(expiry_ms))) {
             (render_banner(Tone::Caution, &text))
+        }
+        @if let Some((failure, pending)) = query.collection.zip(entry.status.get_pending_receipt()) {
+            (render_banner(Tone::Caution, &failure.describe(pending.due_ms)))
         }
         .heading {
             h1.compact { (render_title(entry)) }
@@ -220,6 +242,7 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
                 Some(DraftStatus::Sending(draft)) => {
                     p { "It is being sent again. " a href=(format_draft_link(&draft.id)) { "See the progress" } }
                 }
+                None if is_resendable && draft.is_some() => { (render_action(&format!("resend?id={id}"), "Edit and send again")) }
                 Some(DraftStatus::Deleted) | None => {}
             }
             @match draft.as_ref().map(|draft| &draft.recipient) {
@@ -242,6 +265,22 @@ pub async fn show_entry(app: AppState, Query(query): Query<EntryQuery>) -> PageR
         (render_delete_form(&format!("delete-record?id={id}"), &[&[consequence], &warnings[..]].concat().join(" ")))
     };
     Ok(refresh_while_pending(&app, app.render_page(Section::Sent, content).await?, &[shown]))
+}
+
+/// Opens the one draft under which every tab and command sends the note of entry `id` again.
+pub async fn open_resend_draft(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
+    let store_draft = app.use_profile(move |profile| match profile.begin_resend(&id) {
+        Ok(draft) => {
+            let conflict = profile.save_edit(&draft, Some(draft.get_version()))?;
+            Ok(redirect_to_draft(&conflict.and_then(|it| it.copy_id).unwrap_or(draft.id)))
+        }
+        Err(Error::Input(InputError::DraftAlreadySent { record_id })) => {
+            Ok(redirect_to_entry(&record_id))
+        }
+        Err(Error::Input(_)) => Ok(Redirect::to("sent").into_response()),
+        Err(error) => Err(error),
+    });
+    store_draft.await
 }
 
 pub async fn download_receipt(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
@@ -268,6 +307,20 @@ pub fn render_session_key(key: &SessionKey) -> Markup {
             summary { "Session key" }
             p.hint { "Only the two of you have it. Use it to recognize each other on a messenger, and never send the key itself." }
             code.copyable { (encode_session_key(key)) }
+        }
+    }
+}
+
+impl CollectionFailure {
+    fn describe(self, due_ms: u64) -> String {
+        match self {
+            Self::NoAnswer => {
+                "No receipt was collected, because the network did not answer.".into()
+            }
+            Self::NoReceipt => format!(
+                "There is no receipt yet. The servers give none before they have delivered the note, which is planned for {}.",
+                format_time(due_ms)
+            ),
         }
     }
 }

@@ -94,8 +94,8 @@ pub async fn show_form(app: AppState, Query(query): Query<DraftQuery>) -> PageRe
     app.render_page(Section::Write, content).await
 }
 
-/// The headers name the draft that has stored the text, and have its counter and whether it has left the
-/// queue. The body says why the draft is a new one.
+/// The headers name the draft that has stored the text, and have its counter, whether it has left the
+/// queue and whether its warning still holds. The body says why the draft is a new one.
 pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
     let post = parse_post(&form);
     let (draft, version) = (post.draft.clone(), post.draft.get_version());
@@ -115,7 +115,10 @@ pub async fn autosave_form(app: AppState, form: PostedForm) -> PageResult {
     let queue_state = app.load_queue_state(id).await.ok().flatten();
     let is_dequeued =
         (queue_state == Some(QueueState::Edited)).then_some([("qcf-is-dequeued", "true")]);
-    Ok((status, headers, counter, is_dequeued, conflict.unwrap_or_default()).into_response())
+    let has_warning = matches!(app.drafts.get_feedback(&id), Some(Feedback::SendWarning { .. }))
+        .then_some([("qcf-has-warning", "true")]);
+    let body = conflict.unwrap_or_default();
+    Ok((status, headers, counter, is_dequeued, has_warning, body).into_response())
 }
 
 pub async fn send_form(app: AppState, form: PostedForm) -> Response {
@@ -246,11 +249,11 @@ async fn render_form(
                 }
             }
             @if let Some(Feedback::SendWarning { text, is_queued: false }) = &feedback {
-                " " button.secondary name="confirmed_warning" value=(text) { "Send anyway" }
+                " " button.secondary.send-warning name="confirmed_warning" value=(text) { "Send anyway" }
             }
             @if !app.client.get_profile().is_temporary() {
                 @if let Some(Feedback::SendWarning { text, is_queued: true }) = &feedback {
-                    " " button.secondary name="queue" value=(text) { "Queue anyway" }
+                    " " button.secondary #queue-anyway name="queue" value=(text) { "Queue anyway" }
                 } @else {
                     " " button.secondary name="queue" value="true" title="Works offline. A later sync sends the note, and looks like any other." { "Queue" }
                 }
@@ -358,7 +361,7 @@ async fn render_feedback(app: &AppState, draft_id: Digest) -> Result<Markup, Pag
         Some(Feedback::SendWarning { text, is_queued }) => {
             let verb = if *is_queued { "Queue" } else { "Send" };
             let text = format!("Nothing was sent yet. {text} Correct it, or press {verb} anyway.");
-            render_banner(Tone::Caution, &text)
+            html! { .send-warning { (render_banner(Tone::Caution, &text)) } }
         }
         Some(Feedback::InvalidInput(text)) => {
             html! { #invalid { (render_banner(Tone::Caution, text)) } }
