@@ -154,6 +154,7 @@ impl<'a> Connector<'a> {
             now: Instant::now(),
             round_trip: meter.get_round_trip(),
             has_wait_notice: meter.get_wait_notice_count() > 0,
+            received_bytes: self.pool.received_bytes.load(Relaxed),
         }
     }
 }

@@ -141,11 +141,17 @@ async fn paused_relay_behind_a_proxy_does_not_extend_the_timeout_of_a_fetch() {
     fetch_behind_paused_relays(1, Duration::from_millis(13_900)).await;
 }
 
-/// An expected failure: see journal/bugs/open/transport/dial-1.md. The fetch ends after 13.7 s.
+/// journal/bugs/open/transport/dial-1.md. The fourth dial starts after 6 s.
 #[tokio::test]
-#[should_panic(expected = "the dials of the paused relays extend the timeout")]
 async fn three_paused_relays_behind_a_proxy_do_not_extend_the_timeout_of_a_fetch() {
     fetch_behind_paused_relays(3, Duration::from_millis(12_900)).await;
+}
+
+/// An expected failure: see journal/bugs/open/transport/dial-1.md. The fetch ends after 14 s.
+#[tokio::test]
+#[should_panic(expected = "the dials of the paused relays extend the timeout")]
+async fn four_paused_relays_behind_a_proxy_do_not_extend_the_timeout_of_a_fetch() {
+    fetch_behind_paused_relays(4, Duration::from_millis(12_900)).await;
 }
 
 async fn fetch_behind_paused_relays(paused_count: usize, limit: Duration) {

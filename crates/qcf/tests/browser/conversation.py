@@ -198,7 +198,9 @@ def restore_from_codename(source: Page, page: Page) -> None:
     expect(page.get_by_role("status")).to_contain_text("Found 2")
     open_message(page, "Reply to your request")
     assert "Go on." in page.locator(".note").all_inner_texts()
-    expect(page.locator("article.own").first).to_contain_text("a longer one is cut off here")
+    expect(page.locator("article.own").first).to_contain_text(
+        "a longer one is cut off here"
+    )
     page.get_by_label("Your reply").fill("From another device.")
     click(page, "Send reply")
     expect(page.get_by_role("status")).to_contain_text("Saved")

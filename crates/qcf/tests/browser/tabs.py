@@ -525,7 +525,9 @@ def check_counter_follows_the_note(browser: Browser) -> None:
         expect(counter).to_have_class("danger")
 
 
-def check_counter_and_question_claim_nothing_of_an_earlier_note(browser: Browser) -> None:
+def check_counter_and_question_claim_nothing_of_an_earlier_note(
+    browser: Browser,
+) -> None:
     with launch_ui() as url:
         page = open_tab(browser, url + "write")
         page.locator("#address").fill(ADDRESS)
@@ -534,7 +536,9 @@ def check_counter_and_question_claim_nothing_of_an_earlier_note(browser: Browser
         route = wait_for_item(page, routes)
         assert page.locator("#size").inner_text() == "700 characters"
         route.continue_()
-        expect(page.locator("#size")).to_contain_text("in 2 records", use_inner_text=True)
+        expect(page.locator("#size")).to_contain_text(
+            "in 2 records", use_inner_text=True
+        )
         for name in ("Send", "Queue"):
             page.locator("#note").fill("é" * 700)
             click(page, name)
@@ -554,7 +558,9 @@ def check_prepared_send_ends_at_accepted(browser: Browser) -> None:
         page.locator("#address").fill("ada@news.example")
         page.locator("#note").fill("typed meanwhile")
         expect(page.locator("#preparation")).to_contain_text("Prepared.")
-        expect(page.locator("#preparation")).to_contain_text("a longer note still needs")
+        expect(page.locator("#preparation")).to_contain_text(
+            "a longer note still needs"
+        )
         page.get_by_role("button", name="Send", exact=True).click()
         status = page.get_by_role("status")
         expect(status).to_contain_text("Accepted You are done, and can go offline.")

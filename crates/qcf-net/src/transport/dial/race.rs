@@ -27,6 +27,8 @@ pub struct DialConditions {
     pub round_trip: Duration,
     /// Whether a relay has said that it is overloaded, which shows that its circuit works.
     pub has_wait_notice: bool,
+    /// The total from all relays, in every operation on the link.
+    pub received_bytes: u64,
 }
 
 /// What a [`DialRace`] asks of its caller.
@@ -53,7 +55,9 @@ pub struct DialRace {
     dial_count: usize,
     /// When the latest dial is late, or a deferred one is repeated.
     next_dial_time: Option<Instant>,
+    /// The late dials of which the link may be the cause.
     late_count: usize,
+    initial_received_bytes: u64,
     has_redialed: bool,
     /// A failure of the proxy is inconclusive for a dial that has started before this.
     proxy_release_time: Instant,
@@ -96,6 +100,7 @@ impl DialRace {
             dial_count: 0,
             next_dial_time: None,
             late_count: 0,
+            initial_received_bytes: conditions.received_bytes,
             has_redialed: false,
             proxy_release_time: now,
             relay_errors: Vec::new(),
@@ -140,7 +145,7 @@ impl DialRace {
             let relay_index = self.deferred_relays.pop_front().expect("the timer is a repeat's");
             return self.start_dial(relay_index, false, conditions);
         };
-        self.late_count += 1;
+        self.late_count += usize::from(self.may_link_be_slow(conditions));
         if let Some(relay_index) = self.undialed_relays.pop_front() {
             self.start_dial(relay_index, false, conditions);
         } else if self.route.has_circuits
@@ -194,6 +199,15 @@ impl DialRace {
             }
         }
         self.replace_dial(conditions);
+    }
+
+    /// Returns false if the delay of the latest dial has allowed for its round trip, and nothing else loads
+    /// the link.
+    fn may_link_be_slow(&self, conditions: DialConditions) -> bool {
+        let latest_dial = self.running_dials.values().next_back();
+        self.route.handshake_delay.is_none()
+            || latest_dial.is_none_or(|dial| dial.stage != Stage::Handshake)
+            || conditions.received_bytes != self.initial_received_bytes
     }
 
     /// Returns whether another dial may have occupied the proxy during the dial `id`.

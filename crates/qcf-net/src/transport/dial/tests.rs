@@ -48,6 +48,8 @@ struct Scenario {
     round_trip: Duration,
     /// Whether the first circuit stalls in the handshake, whatever its relay.
     is_first_circuit_stalled: bool,
+    /// What other operations receive meanwhile.
+    other_bytes_per_s: u64,
 }
 
 #[derive(Debug)]
@@ -66,7 +68,13 @@ enum Event {
 impl Scenario {
     fn new(relays: &[Relay], proxy: Proxy, round_trip_ms: u64) -> Self {
         let round_trip = Duration::from_millis(round_trip_ms);
-        Self { relays: relays.into(), proxy, round_trip, is_first_circuit_stalled: false }
+        Self {
+            relays: relays.into(),
+            proxy,
+            round_trip,
+            is_first_circuit_stalled: false,
+            other_bytes_per_s: 0,
+        }
     }
 
     fn draw(rng: &mut StdRng, max_relay_count: usize, kinds: &[Relay], proxy: Proxy) -> Self {
@@ -78,9 +86,13 @@ impl Scenario {
     fn run_race(&self) -> Outcome {
         let route =
             if self.proxy == Proxy::Absent { Route::DIRECT } else { Route::ANONYMITY_NETWORK };
-        let get_conditions =
-            |now| DialConditions { now, round_trip: Duration::ZERO, has_wait_notice: false };
         let (start, candidates) = (Instant::now(), Vec::from_iter(0..self.relays.len()));
+        let get_conditions = |now: Instant| DialConditions {
+            now,
+            round_trip: Duration::ZERO,
+            has_wait_notice: false,
+            received_bytes: (now - start).as_secs() * self.other_bytes_per_s,
+        };
         let mut race =
             DialRace::start(route, &candidates, candidates.len(), false, get_conditions(start));
         let (mut now, mut proxy_free_time, mut dial_count) = (start, start, 0);
@@ -250,13 +262,15 @@ fn proxy_that_has_failed_is_blamed() {
 
 #[test]
 fn wait_for_paused_relays_is_reported_and_grows_linearly() {
-    for (proxy, expected_ms) in [
-        (Proxy::Absent, [0, 400, 1200, 2800, 4400, 6000]),
-        (Proxy::Concurrent, [0, 2020, 4440, 7660, 10_880, 12_010]),
+    for (proxy, other_bytes_per_s, expected_ms) in [
+        (Proxy::Absent, 0, [0, 400, 1200, 2800, 4400, 6000]),
+        (Proxy::Concurrent, 4000, [0, 2020, 4440, 7660, 10_880, 12_010]),
+        (Proxy::Concurrent, 0, [0, 2020, 4040, 6060, 8080, 10_100]),
     ] {
         let wait_times_ms = [0, 1, 2, 3, 4, 5].map(|paused_count| {
             let relays = [vec![Relay::Paused; paused_count], vec![Relay::Working]].concat();
-            Scenario::new(&relays, proxy, 10).run_race().wait_time.as_millis()
+            let scenario = Scenario { other_bytes_per_s, ..Scenario::new(&relays, proxy, 10) };
+            scenario.run_race().wait_time.as_millis()
         });
         assert_eq!(wait_times_ms, expected_ms, "{proxy:?}");
     }

@@ -53,13 +53,17 @@ impl<'a> HttpProxy<'a> {
         let status = (progress.run_stage(Stage::Tunnel, exchange).await)
             .map_err(|timeout| ProxyError::Target(timeout.to_string()))?;
         let cause = match status {
-            Ok(200..300) => return Ok(socket),
-            Ok(401 | 407) if self.credentials.is_some() => {
-                let cause = format!("{}: it refuses the user name or password", self.endpoint);
+            Ok((200..300, _)) => return Ok(socket),
+            Ok((401 | 407, lacks_basic)) if lacks_basic || self.credentials.is_some() => {
+                let cause = match lacks_basic {
+                    true => "it does not offer Basic authentication, the only kind that qcf has",
+                    false => "it refuses the user name or password",
+                };
+                let cause = format!("{}: {cause}", self.endpoint);
                 return Err(ProxyError::Credentials(cause));
             }
-            Ok(401 | 407) => "it needs credentials, as in http://USER:PASSWORD@HOST:PORT",
-            Ok(status) => return Err(ProxyError::Target(format!("it gave status {status}"))),
+            Ok((401 | 407, _)) => "it needs credentials, as in http://USER:PASSWORD@HOST:PORT",
+            Ok((status, _)) => return Err(ProxyError::Target(format!("it gave status {status}"))),
             Err(error) if error.kind() == io::ErrorKind::InvalidData => WRONG_PROTOCOL,
             Err(_) => return Err(ProxyError::Closed(self.endpoint.into())),
         };
@@ -77,9 +81,18 @@ impl<'a> HttpProxy<'a> {
     }
 }
 
-/// Returns the status of the final response. Consumes no byte after its head, since a mail server may have
-/// sent its own. Fails with [`io::ErrorKind::InvalidData`] if bytes arrive that are no whole response.
-async fn read_status(socket: &mut TcpStream) -> io::Result<u16> {
+/// Returns whether `fields` offer schemes of authentication, and Basic is none of them.
+fn lacks_basic_scheme(fields: &[httparse::Header<'_>]) -> bool {
+    let offers = fields.iter().filter(|it| it.name.eq_ignore_ascii_case("proxy-authenticate"));
+    let words = offers.flat_map(|it| it.value.split(|byte| b" ,".contains(byte)));
+    words.map(|word| !word.eq_ignore_ascii_case(b"basic")).reduce(|left, right| left && right)
+        == Some(true)
+}
+
+/// Returns the status of the final response, and its [`lacks_basic_scheme`]. Consumes no byte after its head,
+/// since a mail server may have sent its own. Fails with [`io::ErrorKind::InvalidData`] if bytes arrive that
+/// are no whole response.
+async fn read_status(socket: &mut TcpStream) -> io::Result<(u16, bool)> {
     let mut parser = httparse::ParserConfig::default();
     parser.allow_obsolete_multiline_headers_in_responses(true);
     // Interim responses take the bytes before `start`.
@@ -96,12 +109,13 @@ async fn read_status(socket: &mut TcpStream) -> io::Result<u16> {
             }
             _ => break,
         };
+        let lacks_basic = status.is_some() && lacks_basic_scheme(response.headers);
         socket.read_exact(&mut heads[length..end]).await?;
         length = end;
         match status {
             // After status 101, the connection has another protocol.
             Some(100 | 102..200) => start = end,
-            Some(status) => return Ok(status),
+            Some(status) => return Ok((status, lacks_basic)),
             None => {}
         }
     }
@@ -154,6 +168,8 @@ mod tests {
         let endless_head = [&b"HTTP/1.1 200 OK\r\nA: "[..], &[b'a'; MAX_HEAD_BYTES]].concat();
         for (reply, expected) in [
             (&b"HTTP/1.1 407 Denied\r\n\r\n"[..], "refuses the user name or password"),
+            (b"HTTP/1.1 407 \r\nProxy-Authenticate: NTLM\r\n\r\n", "the only kind that qcf has"),
+            (b"HTTP/1.1 407 \r\nProxy-Authenticate: NTLM, Basic\r\n\r\n", "user name or password"),
             (b"HTTP/1.1 403 Denied\r\n\r\n", "does not reach it: it gave status 403"),
             (b"HTTP/1.1 302 Found\r\nLocation: /\r\n\r\n", "does not reach it: it gave status 302"),
             (&[5, 255], WRONG_PROTOCOL),
