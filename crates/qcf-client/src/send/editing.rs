@@ -9,7 +9,7 @@ use qcf_protocol::Digest;
 
 use super::{Draft, DraftStatus, OutboxEntry, QueueState, SendStatus, SentDraft};
 use crate::{
-    Error, InputError, Profile, ProfileError, ProfileErrorKind,
+    Address, Error, InputError, Profile, ProfileError, ProfileErrorKind, Recipient,
     profile::{Entry, StorageResult, Transaction},
 };
 
@@ -72,8 +72,17 @@ impl Draft {
         self.get_version().0[NOTE_VERSION_OFFSET..] != version.0[NOTE_VERSION_OFFSET..]
     }
 
+    /// Returns whether both deliver one note to one recipient, however its address is spelled.
     pub(super) fn has_same_text(&self, other: &Self) -> bool {
-        (&self.recipient, &self.note) == (&other.recipient, &other.note)
+        let parse_recipient = |draft: &Self| match &draft.recipient {
+            Recipient::Address { address, is_named } => {
+                Some((Address::parse(address).ok()?, *is_named))
+            }
+            Recipient::SenderOf { .. } => None,
+        };
+        self.note == other.note
+            && (self.recipient == other.recipient
+                || parse_recipient(self).is_some_and(|it| parse_recipient(other) == Some(it)))
     }
 }
 
@@ -186,7 +195,9 @@ impl Transaction<'_> {
         let Some(status) = self.get_draft_status(&draft.id)? else { return Ok(None) };
         let is_repeat = match &status {
             DraftStatus::Unsent(stored) => {
-                if stored == draft || expected_version.is_none_or(|it| it == stored.get_version()) {
+                if stored.has_same_text(draft)
+                    || expected_version.is_none_or(|it| it == stored.get_version())
+                {
                     return Ok(None);
                 }
                 false
@@ -239,8 +250,10 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// The spelling of the address counts, since storing another would be an edit, which dequeues a draft.
     fn find_draft_with_text(&self, draft: &Draft) -> StorageResult<Option<Digest>> {
-        Ok(self.list::<Draft>()?.iter().find(|it| it.has_same_text(draft)).map(|it| it.id))
+        let is_equal = |it: &&Draft| it.recipient == draft.recipient && it.note == draft.note;
+        Ok(self.list::<Draft>()?.iter().find(is_equal).map(|it| it.id))
     }
 
     fn begin_resend(&self, entry_id: Digest) -> StorageResult<Result<Draft, InputError>> {

@@ -3,6 +3,7 @@
 mod direct_copies;
 mod lost_batches;
 mod model;
+mod spellings;
 mod states;
 
 use std::{sync::Arc, time::Duration};
