@@ -55,6 +55,5 @@ A model-run test of the command line, the page and the bindings saw these. None 
 | A relay that delays the shared download of revocations may link a watch's mailboxes | By reading |
 | `release_held_pages` moves up to 1 GiB in one transaction, and each new list of revocations scans all requests in one | By reading. Either may exceed a time budget |
 | A sync that lacks 19 kB of revocations used 105 kB more at 32 kbit/s | Seen once |
-| The page's entry of an abandoned note says that it can be sent again, and has no button for that | Seen once |
 | A lost follow-up whose reply was deleted cannot be sent again; a queued resend stays queued after the original is found saved | By reading |
 | A named note that grows to two records after a renewal leaves the queue without a confirmation | By reading |

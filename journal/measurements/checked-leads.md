@@ -9,6 +9,10 @@ Suspicions from model-run tests and readings, with what became of each. An id na
 | A queued page is tried with old keys while a restore adds a request | restore-keys-1 |
 | A watch whose download ends stale prints a revoked sender as verified | True by reading, and unchanged. The request was saved before the revocation, so a timely poll would have printed the same. The watch labels the download stale, and the inbox is corrected. Waiting for a fresh end would hide named requests for the length of an outage |
 | An ordinary `register` finishes a revocation of 0dcaf61f with its stored key | True by reading, and unchanged. A copy of that profile can finish it for a day whatever the original does, and could before the upgrade. A new `--revoke-others` cuts it off |
+| The page's entry of an abandoned note has no button to send it again | page-301 |
+| An expired renewal replaces a relay's valid certificate | https-104 |
+| A proxy that offers only NTLM is said to refuse the password | https-108 |
+| An interceptor of a relay that is listed by address gets the request for the greeting | True, by reading, and unchanged. It holds only a random session id. A client whose ClientHello the relay does not recognize needs that request, and an interceptor can always cause that case |
 | A cancelled `set_passphrase` takes effect | review-2 |
 | `check_integrity()` passes with a flipped bit in a block | client-2 |
 | A send that is cancelled at once leaves no draft | client-18 |

@@ -19,8 +19,13 @@ A fetch asks for its stale result in the last quarter. The delay between dials a
 
 **Wrong guess.** That each option must make a working network fail. None had used what the greeting says.
 
-**What remains.** The wait includes 3 s of search for a relay that reaches a quorum. It exceeds 9 s if three paused relays are dialed first behind a proxy, by 1.7 s, or six without one, by 1.6 s.
+**Second fix.** Behind a proxy, the delay between dials grew although the tunnel had measured the round trip. It now grows only if the tunnel is late, or the process has received bytes from a relay since the race began.
+In the simulation, the wait for three paused relays fell from 7.7 s to 6.1 s, and for four from 10.9 s to 8.1 s. The cost is behind a proxy that confirms a tunnel before it has one:
+at a round trip of 6 s, it gets a dial every 2 s until the first byte arrives.
+
+**What remains.** The wait includes 3 s of search for a relay that reaches a quorum. It exceeds 9 s if four paused relays are dialed first behind a proxy, by 2.1 s, or six without one, by 1.6 s.
+Beside another operation that receives, three behind a proxy still exceed it by 1.7 s. Any delay between dials only moves that limit, and without one every operation would dial every relay.
 If the relays reach a quorum of servers that cannot agree, the greeting shows no outage, and the wait counts as it did after the first fix.
 
 **Tests.** In `qcf-relay`'s `combined_faults`, both seen failing without the fix: `four_paused_relays_do_not_extend_the_timeout_of_a_fetch` and `paused_relay_behind_a_proxy_does_not_extend_the_timeout_of_a_fetch`.
-`three_paused_relays_behind_a_proxy_do_not_extend_the_timeout_of_a_fetch` is expected to fail.
+`three_paused_relays_behind_a_proxy_do_not_extend_the_timeout_of_a_fetch` was the expected failure until the second fix, and the same with `four` is now.
