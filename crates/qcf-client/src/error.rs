@@ -51,6 +51,11 @@ pub enum InputError {
     DraftAlreadySent { record_id: Digest },
     #[error("another call is sending this draft")]
     DraftBeingSent,
+    /// A text has one sender at a time: a sync's upload excludes a direct send, and a direct send the queue.
+    #[error(
+        "an earlier send of this note to this recipient has no outcome yet, and may deliver it; the outbox shows that send, and later syncs resolve it"
+    )]
+    NoteBeingSent,
     #[error("the draft has been deleted, so this call sent nothing")]
     DraftDeleted,
     #[error("the draft has been edited elsewhere meanwhile, so this call sent nothing")]
@@ -88,13 +93,21 @@ pub enum InputError {
     RequestDeleted,
     #[error("the request is over 30 days old, and its sender no longer looks for replies")]
     ReplyTooLate,
-    /// These four only say why a note has [left the queue](crate::QueueState::Rejected).
+    /// These six only say why a note has [left the queue](crate::QueueState::Rejected).
     #[error(
         "this profile is a copy or a restored backup, and the original may have sent the note; queue it again if it has not"
     )]
     ProfileCopied,
     #[error("the same text was sent directly, and may have arrived; queue it again if it has not")]
     PossiblySentDirectly,
+    #[error(
+        "a direct send took it out of the queue, and ended before anything left this device; queue it or send it again"
+    )]
+    DirectSendFailed,
+    #[error(
+        "an earlier send of this note has turned out to be saved, so sending it would deliver it twice"
+    )]
+    NoteAlreadyAccepted,
     #[error(
         "the syncs have too little time for its proof of work, and it held up other notes; shorten it, or queue it again and give the syncs a larger time budget"
     )]

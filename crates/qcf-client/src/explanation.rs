@@ -21,6 +21,8 @@ use crate::{
     transport::ErrorKind,
 };
 
+/// A delivery time is given as approximate, so it has passed only this much later.
+const OVERDUE_MARGIN: Duration = Duration::from_secs(5 * 60);
 /// For the deletion of a sent request or follow-up.
 pub const FOLLOW_UP_LOSS_TEXT: &str = "Without a request that you sent, you can no longer answer the \
     replies to it with a follow-up.";
@@ -28,6 +30,9 @@ pub const FOLLOW_UP_LOSS_TEXT: &str = "Without a request that you sent, you can 
 pub const SOURCE_LOSS_TEXT: &str = "Once all of a source's requests are deleted, a later follow-up \
     appears as a new anonymous request, and nothing shows that it is from the same source.";
 const REFUSED_TEXT: &str = "Nothing will arrive, so it is safe to send again.";
+/// For a refused send whose text is queued.
+pub const QUEUED_COPY_TEXT: &str =
+    "Nothing of this send will arrive. The same note is queued, so a sync can still deliver it.";
 const PERIOD_DELETED_TEXT: &str = "The servers have deleted the records of that time, so the recipient \
     has it only if she fetched it before. If you write again, she may get it twice.";
 const LINK_FAILURE_TEXT: &str =
@@ -77,7 +82,10 @@ pub fn describe_status(
     match status {
         SendStatus::Uploading(pending) => describe_unconfirmed(pending.due_ms),
         SendStatus::Accepted(pending) if status.is_accepted_with(backup_status) => {
-            describe_accepted(pending.due_ms)
+            match is_overdue(pending.due_ms) {
+                true => describe_overdue(pending.due_ms),
+                false => describe_accepted(pending.due_ms),
+            }
         }
         SendStatus::Accepted(_) => MISSING_BACKUP_TEXT.into(),
         SendStatus::AcceptedWithoutReceipt => ACCEPTED_WITHOUT_RECEIPT_TEXT.into(),
@@ -109,7 +117,9 @@ pub fn describe_entry(
     if entry.status == SendStatus::Refused
         && let Some(draft) = profile.get_sent_draft(&id)?
     {
-        if profile.find_resent_copy(&id)?.is_some() {
+        if profile.read(|transaction| transaction.has_queued_copy(&draft))? {
+            return Ok(QUEUED_COPY_TEXT.into());
+        } else if profile.find_resent_copy(&id)?.is_some() {
             return Ok("Nothing of this send will arrive. Its note was sent again.".into());
         } else if profile.has_saved_copy(&draft)? {
             return Ok(format!("Nothing of this send will arrive. {SAVED_COPY_TEXT}"));
@@ -133,6 +143,9 @@ pub fn describe_outcome(report: &SendReport, network: &Network) -> String {
         report.backup_status == Some(BackupStatus::Missing) && report.acceptance_signers.is_some();
     match &report.outcome {
         Outcome::Saved(_) => describe_saved(report.backup_status, network),
+        Outcome::Refused(refusal) if report.has_queued_copy => {
+            format!("{} {QUEUED_COPY_TEXT}", describe_refusal(refusal))
+        }
         Outcome::Refused(refusal) => format!("{} {REFUSED_TEXT}", describe_refusal(refusal)),
         Outcome::Unknown(_) if lacks_only_backup => MISSING_BACKUP_TEXT.into(),
         Outcome::Unknown(_) => {
@@ -218,6 +231,20 @@ pub fn describe_accepted(receipt_due_ms: u64) -> String {
     format!(
         "You are done, and can go offline. The servers have it, and will deliver it at about {}. \
          The delay hides whom it is for. Do not send it again.",
+        format_time(receipt_due_ms)
+    )
+}
+
+/// Agreed time stands still in an outage, so this reads the device's clock, which selects only a sentence.
+fn is_overdue(receipt_due_ms: u64) -> bool {
+    let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+    time.saturating_sub(OVERDUE_MARGIN) > Duration::from_millis(receipt_due_ms)
+}
+
+fn describe_overdue(receipt_due_ms: u64) -> String {
+    format!(
+        "You are done, and can go offline. The servers have it. Its delivery was due at about {}, and no \
+         receipt confirms that yet. After an outage they deliver it late. Do not send it again.",
         format_time(receipt_due_ms)
     )
 }

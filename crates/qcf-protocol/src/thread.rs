@@ -24,7 +24,7 @@ pub struct ThreadToken(pub(crate) [u8; TOKEN_SIZE]);
 
 /// Names the reply that a follow-up answers. Only the source and the replying device can compute it, so
 /// it proves more than the [`ThreadToken`], which every device of the recipient knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplyTag([u8; TRAILER_SIZE]);
 
 impl ReplyTag {

@@ -131,7 +131,7 @@ impl Transaction<'_> {
         Ok(requests)
     }
 
-    fn find_random_subscription(&self) -> StorageResult<Option<Subscription>> {
+    pub(crate) fn find_random_subscription(&self) -> StorageResult<Option<Subscription>> {
         let mut subscriptions = self.list::<Subscription>()?.into_iter();
         Ok(subscriptions.find(|it| matches!(it.mailbox, Mailbox::Random(_))))
     }
@@ -149,6 +149,8 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.store_network(network)?;
+        // Without an origin, no copy of this file would be recognized.
+        self.claim_queue()?;
         if let Some((request, subscription)) = self.find_adoptable_request()? {
             return self.adopt_mailbox(request, subscription);
         }

@@ -2,10 +2,12 @@
 //!
 //! Such a backup has no outbox entry: one without a receipt is sent again, and a restore ignores repeats.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
 use qcf_protocol::{
     Digest,
-    backup::{BackupKey, RequestBackup},
+    backup::{BackupKey, BackupNote, RequestBackup},
 };
 
 use super::{
@@ -17,7 +19,7 @@ use super::{
     submission::SendContent,
 };
 use crate::{
-    Client, Error, Outcome,
+    Client, Error, Outcome, ProfileError, ProfileErrorKind,
     core::{FreshCheckpoint, Refusal, Traffic, UnknownCause},
     explanation::describe_refusal,
     profile::OpenRequest,
@@ -69,6 +71,8 @@ impl Client {
 
     /// Like [`Self::back_up_requests`], with the cause of a failure.
     pub async fn back_up_requests_with_report(&self) -> Result<BackupReport, Error> {
+        // No time between two steps on the wire may depend on the compression of a note.
+        let notes = self.profile.run_blocking(|it| it.read(|it| it.create_backup_notes())).await?;
         let send_all = async {
             let unconfirmed =
                 self.profile.run_blocking(|it| it.list_unconfirmed_requests()).await?;
@@ -90,11 +94,11 @@ impl Client {
             let accepted_ids = Vec::from_iter(ids.extract_if(.., is_accepted));
             let finish_accepted = async {
                 match self.wait_for_receipts(&awaited).await? {
-                    None => self.send_backups(accepted_ids).await,
+                    None => self.send_backups(accepted_ids, &notes).await,
                     refusal => Ok(refusal),
                 }
             };
-            let refusals = tokio::try_join!(self.send_backups(ids), finish_accepted)?;
+            let refusals = tokio::try_join!(self.send_backups(ids, &notes), finish_accepted)?;
             Ok::<_, Error>(refusals.0.or(refusals.1))
         };
         let refusal = self.store_transitions_during(Box::pin(send_all)).await?;
@@ -103,7 +107,7 @@ impl Client {
     }
 
     /// Seals envelopes until the network acknowledges one. Fails if none has left the device, with
-    /// [`Refusal::Interrupted`] if the request has been deleted or closed meanwhile.
+    /// [`Refusal::Interrupted`] if the request has been deleted or closed, or the profile wiped.
     pub(super) async fn upload_backup(
         &self,
         backup: &(BackupKey, RequestBackup),
@@ -124,14 +128,15 @@ impl Client {
     }
 
     /// Sends the backups that the requests `ids` still lack, and waits for their receipts.
-    async fn send_backups(&self, ids: Vec<Digest>) -> Result<Option<Refusal>, Error> {
+    /// A request without a note in `notes` is newer than this call, and stays missing.
+    async fn send_backups(
+        &self,
+        ids: Vec<Digest>,
+        notes: &BTreeMap<Digest, BackupNote>,
+    ) -> Result<Option<Refusal>, Error> {
         let (mut uploads, mut refusal) = (Vec::new(), None);
-        // The time between two uploads must not depend on the compression of a note.
-        let notes = self.profile.run_blocking(move |profile| {
-            profile.read(|it| ids.iter().map(|id| Ok((*id, it.create_backup_note(id)?))).collect())
-        });
-        let notes: Vec<_> = notes.await?;
-        for (id, note) in notes {
+        for id in ids {
+            let Some(note) = notes.get(&id).cloned() else { continue };
             self.check_proxy().await?;
             let network = self.core.get_network();
             let backup = self.profile.run_blocking(move |profile| {
@@ -206,8 +211,9 @@ impl Client {
                 }
             })
         });
-        // After an error the backup still leaves, and a later call only sends it again.
-        if let Ok(false) = is_open.await {
+        // After any error but a wipe the backup still leaves, and a later call only sends it again.
+        if let Ok(false) | Err(ProfileError { kind: ProfileErrorKind::Removed, .. }) = is_open.await
+        {
             return Err(Refusal::Interrupted);
         }
         let result = delivery.upload_envelope(operation, id, &prepared).await;

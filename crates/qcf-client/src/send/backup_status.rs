@@ -1,5 +1,7 @@
 //! Which requests the profile's codename restores, and the backups that await their receipts.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Digest, Network,
@@ -32,6 +34,8 @@ pub enum BackupStatus {
 pub struct UnfinishedSends {
     /// The drafts that a call of any process is sending or that are queued, and that have no outbox entry yet.
     pub sending_draft_ids: Vec<Digest>,
+    /// The drafts whose send was refused or interrupted, or that a sync has rejected. Nothing of them arrives.
+    pub failed_draft_ids: Vec<Digest>,
     /// See [`Profile::list_unconfirmed_requests`].
     pub unconfirmed_entries: Vec<OutboxEntry>,
     /// See [`Profile::list_missing_backups`].
@@ -84,6 +88,7 @@ impl Profile {
             }
             Ok(UnfinishedSends {
                 sending_draft_ids,
+                failed_draft_ids: transaction.list_failed_draft_ids()?,
                 unconfirmed_entries: transaction.list_unconfirmed_requests()?,
                 missing_backup_ids: transaction.list_missing_backups()?,
             })
@@ -141,7 +146,18 @@ impl Transaction<'_> {
         Ok(Some((backup_key, backup)))
     }
 
-    pub(super) fn create_backup_note(&self, id: &Digest) -> StorageResult<BackupNote> {
+    /// Returns the note of each request whose backup is missing, or may turn out to be.
+    pub(super) fn create_backup_notes(&self) -> StorageResult<BTreeMap<Digest, BackupNote>> {
+        let mut notes = BTreeMap::new();
+        for OpenRequest { id, .. } in self.list()? {
+            if self.get_backup_status(&id)?.is_some_and(|it| it != BackupStatus::Saved) {
+                notes.insert(id, self.create_backup_note(&id)?);
+            }
+        }
+        Ok(notes)
+    }
+
+    fn create_backup_note(&self, id: &Digest) -> StorageResult<BackupNote> {
         let text = match self.get_sent_draft(id)? {
             Some(sent) => Some(sent.draft.note),
             None => self.get::<RestoredRequest>(id)?.map(|restored| restored.note),
@@ -183,6 +199,17 @@ impl Transaction<'_> {
         } else {
             BackupStatus::Missing
         }))
+    }
+
+    /// Omits the draft of a refused entry whose note has been queued or sent again.
+    fn list_failed_draft_ids(&self) -> StorageResult<Vec<Digest>> {
+        let mut ids = Vec::from_iter(self.list_failed_drafts()?.iter().map(|draft| draft.id));
+        for draft in self.list_refused_drafts()? {
+            let record_id = self.get_latest_record_id(&draft.id)?;
+            let resent_id = record_id.map_or(Ok(None), |id| self.find_resent_copy(&id))?;
+            ids.extend((resent_id.is_none() && !self.has_queued_copy(&draft)?).then_some(draft.id));
+        }
+        Ok(ids)
     }
 
     fn list_missing_backups(&self) -> StorageResult<Vec<Digest>> {

@@ -69,8 +69,8 @@ impl Client {
             Err(Error::Profile(ProfileError { kind: ProfileErrorKind::Locked, .. })) => {}
             result => return result.map(Some),
         }
-        match self.profile.read(|transaction| transaction.find_conflict(draft, version))? {
-            Some(conflict) => Err(conflict.cause.into()),
+        match self.profile.read(|transaction| transaction.find_send_error(draft, version))? {
+            Some(error) => Err(error.into()),
             None => Ok(self.profile.defer_send(draft, version).map(|()| None)?),
         }
     }
@@ -85,9 +85,10 @@ impl Client {
         // One transaction, so that a later deletion of the request which `draft` answers cancels it.
         let (checked_draft, backup_key, attempt) = profile.write(|transaction| {
             transaction.check_proxy(&self.core)?;
-            if let Some(conflict) = transaction.find_conflict(&draft, options.expected_version)? {
-                return Ok(Err(conflict.cause));
+            if let Some(error) = transaction.find_send_error(&draft, options.expected_version)? {
+                return Ok(Err(error));
             }
+            transaction.claim_queue()?;
             match transaction.check_draft(&draft, options.allows_several_records)? {
                 Ok(checked) => {
                     let backup_key = transaction.find_backup_key(&checked)?;

@@ -7,10 +7,10 @@ use qcf_protocol::{
     note::{EncodedNote, MAX_PART_COUNT, NoteField, PartLink},
     registration::{NamedSender, NoteTooLong},
     reply::{MailboxPrefix, ReplyCapability, ReplyKey, SessionKey},
-    thread::ThreadToken,
+    thread::{ReplyTag, ThreadToken},
 };
 
-use super::{Draft, Recipient, RecordBuilder, note_size::NoteKind};
+use super::{Draft, OutboxEntry, Recipient, RecordBuilder, SendStatus, note_size::NoteKind};
 use crate::{
     InputError, Mailbox, MessageKind,
     profile::{Entry, Identity, InboxEntry, OpenRequest, SentRequest, StorageResult, Transaction},
@@ -28,11 +28,7 @@ enum Target {
         recipient: Address,
         sender: Option<Box<Identity>>,
     },
-    FollowUp {
-        request: SentRequest,
-        /// That of the reply that it answers.
-        session_key: SessionKey,
-    },
+    FollowUp(FollowUp),
     /// `recipient` is the sender of a named request.
     Reply {
         recipient: Option<Address>,
@@ -40,13 +36,21 @@ enum Target {
     },
 }
 
-/// What a queued follow-up needs of the reply and the request that the user may delete before it leaves.
+/// It has no id or key of the reply that it answers, or of the request of that.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FollowUp {
+    address: Address,
+    token: ThreadToken,
+    reply_tag: ReplyTag,
+}
+
+/// What a queued or sent follow-up needs of the reply and the request that the user may delete before it has
+/// arrived. It lasts as long as its draft.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct RetainedFollowUp {
     draft_id: Digest,
     recipient: Recipient,
-    request: SentRequest,
-    session_key: SessionKey,
+    follow_up: FollowUp,
 }
 
 impl Entry for RetainedFollowUp {
@@ -105,23 +109,41 @@ impl Transaction<'_> {
         Ok(target.and_then(|target| target.get_anonymous_recipient().cloned()))
     }
 
-    /// Precedes a deletion, which a queued follow-up survives like one that is being sent.
-    pub(super) fn retain_queued_follow_ups(&self) -> StorageResult<()> {
-        for draft in [self.list_queued_drafts()?, self.list_uploading_drafts()?].concat() {
-            if let Ok(Target::FollowUp { request, session_key }) = self.check_recipient(&draft)? {
+    /// Precedes a deletion, which a queued follow-up survives like one that is being sent. So does a sent one
+    /// without a receipt, which may have to be sent again.
+    pub(super) fn retain_follow_ups(&self) -> StorageResult<()> {
+        let mut drafts = self.list_queued_drafts()?;
+        for sent in self.list::<super::SentDraft>()? {
+            if matches!(sent.draft.recipient, Recipient::SenderOf { .. })
+                && self.get_latest_record_id(&sent.draft.id)? == Some(sent.record_id)
+                && let Some(OutboxEntry { status, .. }) = self.get(&sent.record_id)?
+                && !matches!(status, SendStatus::Saved(_))
+            {
+                drafts.push(sent.draft);
+            }
+        }
+        for draft in drafts {
+            if let Ok(Target::FollowUp(follow_up)) = self.check_recipient(&draft)? {
                 let (draft_id, recipient) = (draft.id, draft.recipient);
-                self.put(&RetainedFollowUp { draft_id, recipient, request, session_key })?;
+                self.put(&RetainedFollowUp { draft_id, recipient, follow_up })?;
             }
         }
         Ok(())
     }
 
+    /// A resend has no row of its own before the next deletion.
+    fn find_retained_follow_up(&self, draft: &Draft) -> StorageResult<Option<FollowUp>> {
+        let Recipient::SenderOf { .. } = draft.recipient else { return Ok(None) };
+        let retained = match self.get::<RetainedFollowUp>(&draft.id)? {
+            None => self.find_original_draft_id(&draft.id)?.map_or(Ok(None), |id| self.get(&id))?,
+            retained => retained,
+        };
+        Ok(retained.filter(|it| it.recipient == draft.recipient).map(|it| it.follow_up))
+    }
+
     fn check_recipient(&self, draft: &Draft) -> StorageResult<Result<Target, InputError>> {
-        if let Some(RetainedFollowUp { recipient, request, session_key, .. }) =
-            self.get(&draft.id)?
-            && recipient == draft.recipient
-        {
-            return Ok(Ok(Target::FollowUp { request, session_key }));
+        if let Some(follow_up) = self.find_retained_follow_up(draft)? {
+            return Ok(Ok(Target::FollowUp(follow_up)));
         }
         Ok(match &draft.recipient {
             Recipient::Address { is_named: true, .. } if self.find_own_revocation()?.is_some() => {
@@ -137,7 +159,13 @@ impl Transaction<'_> {
                 match &entry.message.kind {
                     MessageKind::Reply { request_id, session_key } => (self
                         .get::<SentRequest>(request_id)?)
-                    .map(|request| Target::FollowUp { request, session_key: session_key.clone() })
+                    .map(|SentRequest { address, token, .. }| {
+                        Target::FollowUp(FollowUp {
+                            address,
+                            token,
+                            reply_tag: ReplyTag::new(session_key),
+                        })
+                    })
                     .ok_or(InputError::RequestDeleted),
                     _ => check_reply(entry),
                 }
@@ -150,7 +178,7 @@ impl CheckedDraft {
     pub fn get_recipient(&self) -> Option<&Address> {
         match &self.target {
             Target::Request { recipient, .. } => Some(recipient),
-            Target::FollowUp { request, .. } => Some(&request.address),
+            Target::FollowUp(follow_up) => Some(&follow_up.address),
             Target::Reply { recipient, .. } => recipient.as_ref(),
         }
     }
@@ -203,7 +231,7 @@ impl Target {
     fn get_anonymous_recipient(&self) -> Option<&Address> {
         match self {
             Self::Request { recipient, sender: None } => Some(recipient),
-            Self::FollowUp { request, .. } => Some(&request.address),
+            Self::FollowUp(follow_up) => Some(&follow_up.address),
             Self::Request { .. } | Self::Reply { .. } => None,
         }
     }
@@ -213,7 +241,7 @@ impl Target {
             Self::Request { sender: Some(identity), .. } => {
                 NoteKind::Named { field_size: identity.get_note_field_size()? }
             }
-            Self::FollowUp { .. } => NoteKind::FollowUp,
+            Self::FollowUp(_) => NoteKind::FollowUp,
             Self::Request { .. } | Self::Reply { .. } => NoteKind::RequestOrReply,
         })
     }
@@ -226,7 +254,7 @@ impl Target {
     ) -> Result<(Submission, PartLink), InputError> {
         Ok(match self {
             Self::Request { recipient, .. }
-            | Self::FollowUp { request: SentRequest { address: recipient, .. }, .. } => {
+            | Self::FollowUp(FollowUp { address: recipient, .. }) => {
                 let (submission, key) = builder.create_request(recipient, field);
                 let link = key.get_capability().derive_part_link(&submission.record);
                 (submission, link)
@@ -256,8 +284,8 @@ impl Target {
                 let token = key.get_capability().derive_thread_token();
                 Ok(SealedDraft::from_request((submission, key), recipient, token, sender.is_some()))
             }
-            Self::FollowUp { request: SentRequest { address, token, .. }, session_key } => {
-                let record = builder.create_follow_up(address, token, session_key, field)?;
+            Self::FollowUp(FollowUp { address, token, reply_tag }) => {
+                let record = builder.create_tagged_follow_up(address, token, *reply_tag, field)?;
                 Ok(SealedDraft::from_request(record, address, token.clone(), false))
             }
             Self::Reply { recipient, capability } => {

@@ -21,8 +21,7 @@ pub struct Deletion {
     pub deleted_ids: BTreeSet<Digest>,
     /// The drafts that were queued or being sent. Nothing of them has left the device, and nothing will.
     pub cancelled_ids: BTreeSet<Digest>,
-    /// The outbox entries that it was too late to cancel: they have arrived, or still may. It includes a queued
-    /// draft whose text an unconfirmed direct send has.
+    /// The outbox entries that it was too late to cancel: they have arrived, or still may.
     pub not_withdrawn_ids: BTreeSet<Digest>,
 }
 
@@ -170,24 +169,8 @@ impl Transaction<'_> {
         })
     }
 
-    /// Cancelling a queued draft cancels the direct sends of its text, so this adds theirs to `draft_ids`. If
-    /// one may have left the device, it adds the queued draft to `uploaded_ids`.
-    fn add_direct_copies(
-        &self,
-        draft_ids: &mut BTreeSet<Digest>,
-        uploaded_ids: &mut BTreeSet<Digest>,
-    ) -> StorageResult<()> {
-        for draft in self.list_queued_drafts()? {
-            if draft_ids.contains(&draft.id) {
-                draft_ids.extend(self.list_sending_copies(&draft)?);
-                uploaded_ids.extend(self.has_uploading_direct_copy(&draft)?.then_some(draft.id));
-            }
-        }
-        Ok(())
-    }
-
     fn delete_with_dependents(&self, ids: &BTreeSet<Digest>) -> StorageResult<Deletion> {
-        ignore_damage(self.retain_queued_follow_ups())?;
+        ignore_damage(self.retain_follow_ups())?;
         let reply_ids = self.list_received_reply_ids()?;
         self.add_reply_tombstones(&self.select_replies(|id, _| ids.contains(id))?)?;
         let is_selected = |draft: &Draft| match &draft.recipient {
@@ -200,8 +183,6 @@ impl Transaction<'_> {
         };
         let mut draft_ids: BTreeSet<_> =
             self.list::<Draft>()?.into_iter().filter(is_selected).map(|draft| draft.id).collect();
-        let mut uploaded_ids = BTreeSet::new();
-        ignore_damage(self.add_direct_copies(&mut draft_ids, &mut uploaded_ids))?;
         let sent_drafts = self.list_sent_drafts()?;
         for SentDraft { record_id, draft } in &sent_drafts {
             let is_latest_record_selected = ids.contains(record_id)
@@ -222,9 +203,7 @@ impl Transaction<'_> {
         let deleted_ids = record_ids.iter().copied().collect();
         let mut deletion = Deletion { deleted_ids, ..Deletion::default() };
         for id in &draft_ids {
-            if uploaded_ids.contains(id) {
-                deletion.not_withdrawn_ids.insert(*id);
-            } else if matches!(self.get_draft_status(id)?, Some(DraftStatus::Sending(_)))
+            if matches!(self.get_draft_status(id)?, Some(DraftStatus::Sending(_)))
                 || self.get_queue_state(id)? == Some(QueueState::Waiting)
             {
                 deletion.cancelled_ids.insert(*id);
@@ -237,9 +216,6 @@ impl Transaction<'_> {
         let sent_ids = BTreeSet::from_iter(self.list_sent_ids()?);
         let had_restored_request = self.has_open_restored_request()?;
         for id in sent_ids.intersection(&deletion.deleted_ids) {
-            if self.is_unconfirmed_direct_send(id)? {
-                ignore_damage(self.resolve_queued_copies(id, &SendStatus::Unresolvable))?;
-            }
             if self.delete_outbox_entry(id)?.is_some_and(|it| it.status != SendStatus::Refused) {
                 deletion.not_withdrawn_ids.insert(*id);
             }

@@ -76,6 +76,13 @@ impl Client {
         let steps = Box::pin(delivery.run_steps(&draft, content, &attempt, stop));
         self.store_transitions_during(steps).await?;
         let mut report = delivery.report;
+        // Only a note that has had an entry can be queued during its send.
+        if let (Outcome::Refused(_), Some(_)) = (&report.outcome, report.id) {
+            let read =
+                self.profile.run_blocking(move |it| it.read(|it| it.has_queued_copy(&draft)));
+            // The send has its outcome, which a profile that cannot be read must not hide.
+            report.has_queued_copy = read.await.unwrap_or_default();
+        }
         report.session_key.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
         report.backup_status.take_if(|_| matches!(report.outcome, Outcome::Refused(_)));
         report.is_backed_up = report.backup_status.map(BackupStatus::is_agreed);
@@ -96,6 +103,7 @@ impl<'a> Delivery<'a> {
             outcome: Outcome::Refused(Refusal::Interrupted),
             draft_id,
             is_draft_stored: true,
+            has_queued_copy: false,
             id: None,
             log: None,
             record_count: 1,
@@ -252,6 +260,8 @@ impl<'a> Delivery<'a> {
                 if start_sender.send(()).is_err() {
                     return Err(io::Error::from(io::ErrorKind::Interrupted).into());
                 }
+                // An earlier backup lacks the request that names the random mailbox.
+                transaction.claim_queue()?;
                 if let Err(error) =
                     transaction.store_entry(draft, &entry, &request, record_count, &network)?
                 {
@@ -371,10 +381,10 @@ impl<'a> Delivery<'a> {
                 self.report_acceptance(&accepted);
                 pending = accepted;
             }
-            if collected.is_incomplete {
+            if collected.is_incomplete || collected.is_possibly_dropped {
                 let report = &mut self.report;
                 (report.is_incomplete, report.is_accepted, report.acceptance_signers) =
-                    (true, false, None);
+                    (collected.is_incomplete, false, None);
             }
             if collected.is_backup_saved {
                 self.report.backup_status = Some(BackupStatus::Saved);

@@ -186,31 +186,12 @@ impl Profile {
     /// Returns the drafts whose last send was refused or interrupted before it had a record, oldest
     /// first. Nothing of them has left the device.
     pub fn list_failed_drafts(&self) -> Result<Vec<Draft>, ProfileError> {
-        self.read(|transaction| {
-            let mut drafts = Vec::new();
-            for StartedSend(id) in transaction.list()? {
-                if !transaction.has_running_attempt(&id)? {
-                    drafts.extend(transaction.get::<Draft>(&id)?);
-                }
-            }
-            Ok(drafts)
-        })
+        self.read(|transaction| transaction.list_failed_drafts())
     }
 
     /// Returns the unsent drafts that [`Self::list_drafts`] omits: a refused outbox entry holds their text.
     pub fn list_refused_drafts(&self) -> Result<Vec<Draft>, ProfileError> {
-        self.read(|transaction| {
-            let mut drafts = Vec::new();
-            for LatestRecord { draft_id, .. } in transaction.list()? {
-                if transaction.get::<Draft>(&draft_id)?.is_none()
-                    && let Some(DraftStatus::Unsent(draft)) =
-                        transaction.get_draft_status(&draft_id)?
-                {
-                    drafts.push(draft);
-                }
-            }
-            Ok(drafts)
-        })
+        self.read(|transaction| transaction.list_refused_drafts())
     }
 
     /// Returns the draft of the outbox entry `record_id`. An entry has none if release 0.1 stored
@@ -237,23 +218,44 @@ impl Transaction<'_> {
         Ok(draft.map(if is_sending { DraftStatus::Sending } else { DraftStatus::Unsent }))
     }
 
+    pub(super) fn list_failed_drafts(&self) -> StorageResult<Vec<Draft>> {
+        let mut drafts = Vec::new();
+        for StartedSend(id) in self.list()? {
+            if !self.has_running_attempt(&id)? {
+                drafts.extend(self.get::<Draft>(&id)?);
+            }
+        }
+        Ok(drafts)
+    }
+
+    pub(super) fn list_refused_drafts(&self) -> StorageResult<Vec<Draft>> {
+        let mut drafts = Vec::new();
+        for LatestRecord { draft_id, .. } in self.list()? {
+            if self.get::<Draft>(&draft_id)?.is_none()
+                && let Some(DraftStatus::Unsent(draft)) = self.get_draft_status(&draft_id)?
+            {
+                drafts.push(draft);
+            }
+        }
+        Ok(drafts)
+    }
+
     /// Stores `draft`, which has no conflict, as [`DraftStatus::Sending`]. It replaces the unsent drafts
-    /// with the same recipient and note that are not queued, so that repeating a refused command leaves no copies.
+    /// with the same recipient and note, so that repeating a refused command leaves no copies.
     pub(super) fn start_sending(
         &self,
         profile: &Profile,
         draft: &Draft,
     ) -> StorageResult<SendAttempt> {
-        self.store_edit(draft)?;
+        self.store_for_direct_send(draft)?;
         self.delete_unsent_copies(draft)?;
         self.mark_send_started(draft.id)?;
         self.start_attempt(profile, draft.id)
     }
 
-    /// Takes the draft out of the queue. It counts as failed whenever no call is sending it.
+    /// The draft then counts as failed whenever no call is sending it.
     pub(super) fn mark_send_started(&self, draft_id: Digest) -> StorageResult<()> {
         self.delete::<WaitingSend>(&draft_id)?;
-        self.dequeue_draft(&draft_id)?;
         self.put(&StartedSend(draft_id))
     }
 
@@ -276,9 +278,8 @@ impl Transaction<'_> {
         }
         self.delete::<Draft>(&draft.id)?;
         self.delete::<StartedSend>(&draft.id)?;
-        // A queued note may become a draft again.
-        if self.get_queue_state(&draft.id)?.is_none() {
-            self.delete::<RetainedFollowUp>(&draft.id)?;
+        if self.is_taken_from_queue(&draft.id)? {
+            self.report_unless_accepted(record_id)?;
         }
         if let Recipient::SenderOf { request_id } = &draft.recipient {
             self.mark_message(request_id, true)?;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_crypto::hash::hash_labeled;
 use qcf_protocol::Digest;
 
-use super::{Draft, DraftStatus, OutboxEntry, QueueState, SendStatus, SentDraft};
+use super::{Draft, DraftStatus, OutboxEntry, SendStatus, SentDraft};
 use crate::{
     Address, Error, InputError, Profile, ProfileError, ProfileErrorKind, Recipient,
     profile::{Entry, StorageResult, Transaction},
@@ -116,22 +116,6 @@ impl Profile {
         self.read(|transaction| transaction.find_draft_with_text(draft))
     }
 
-    /// Like [`Self::find_draft_with_text`], without the drafts that are [`QueueState::Waiting`]. A direct send
-    /// under the id of one of those takes it out of the queue, even if that send is refused.
-    pub fn find_unqueued_draft_with_text(
-        &self,
-        draft: &Draft,
-    ) -> Result<Option<Digest>, ProfileError> {
-        self.read(|transaction| {
-            for copy in transaction.list::<Draft>()?.iter().filter(|it| it.has_same_text(draft)) {
-                if transaction.get_queue_state(&copy.id)? != Some(QueueState::Waiting) {
-                    return Ok(Some(copy.id));
-                }
-            }
-            Ok(None)
-        })
-    }
-
     /// Returns whether a call of any process is sending another draft with the recipient and the note of
     /// `draft`, which has no outbox entry yet.
     pub fn has_sending_copy(&self, draft: &Draft) -> Result<bool, ProfileError> {
@@ -181,9 +165,23 @@ impl Transaction<'_> {
         expected_version: Option<Digest>,
     ) -> StorageResult<()> {
         match self.save_edit(draft, expected_version)? {
-            None => self.dequeue_draft(&draft.id).and_then(|_| self.put(&WaitingSend(draft.id))),
+            None => {
+                self.store_for_direct_send(draft).and_then(|()| self.put(&WaitingSend(draft.id)))
+            }
             Some(_) => Ok(()),
         }
+    }
+
+    /// Returns why no direct send of `draft` may start.
+    pub(super) fn find_send_error(
+        &self,
+        draft: &Draft,
+        expected_version: Option<Digest>,
+    ) -> StorageResult<Option<InputError>> {
+        Ok(match self.find_conflict(draft, expected_version)? {
+            Some(conflict) => Some(conflict.cause),
+            None => self.find_uploading_copy(draft)?.map(|_| InputError::NoteBeingSent),
+        })
     }
 
     /// Returns why `draft` may be neither stored nor sent under its id.
@@ -220,19 +218,28 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Returns the id of the draft of the outbox entry whose note `draft_id` sends again.
+    pub(super) fn find_original_draft_id(
+        &self,
+        draft_id: &Digest,
+    ) -> StorageResult<Option<Digest>> {
+        let resend = self.list::<Resend>()?.into_iter().find(|it| it.draft_id == *draft_id);
+        let sent = resend.map_or(Ok(None), |it| self.get_sent_draft(&it.entry_id))?;
+        Ok(sent.map(|sent| sent.draft.id))
+    }
+
     /// Like [`Self::cancel_resend`], for an entry that is being deleted.
     pub(super) fn delete_resend(&self, entry_id: &Digest) -> StorageResult<()> {
         self.cancel_resend(entry_id)?;
         self.delete::<Resend>(entry_id).map(drop)
     }
 
-    /// Deletes the other unsent drafts with the text of `draft`, those of waiting resends included. A queued one stays.
+    /// Deletes the other unsent drafts with the text of `draft`, those of waiting resends included.
     pub(super) fn delete_unsent_copies(&self, draft: &Draft) -> StorageResult<()> {
         for other in self.list::<Draft>()? {
             if other.id != draft.id
                 && other.has_same_text(draft)
                 && !self.has_running_attempt(&other.id)?
-                && self.get_queue_state(&other.id)? != Some(QueueState::Waiting)
             {
                 // A tombstone would cancel a waiting send, which stores its draft again if it still runs.
                 match self.delete::<WaitingSend>(&other.id)? {

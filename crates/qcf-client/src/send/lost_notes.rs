@@ -21,7 +21,8 @@ pub(super) struct UndeliveredNote {
     pub last_slot: u64,
 }
 
-/// The id of an outbox entry that every sync reports, until it is saved, deleted or sent again.
+/// The id of an outbox entry that every sync reports while it is neither accepted nor uploading, until it is
+/// deleted or sent again.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct LostNote(Digest);
 
@@ -84,6 +85,8 @@ impl Transaction<'_> {
                 {
                     self.mark_note_lost(id, SendEvent::PossiblyDropped)?
                 }
+                // The resolution of its upload needs the number of its key.
+                Some(SendStatus::Uploading(_)) => {}
                 _ => _ = self.delete::<UndeliveredNote>(&id)?,
             }
         }
@@ -101,21 +104,33 @@ impl Transaction<'_> {
     pub(super) fn mark_note_lost(&self, id: Digest, event: SendEvent) -> StorageResult<()> {
         self.apply_event(&id, event)?;
         self.delete::<UndeliveredNote>(&id)?;
+        self.report_unless_accepted(id)
+    }
+
+    pub(super) fn report_unless_accepted(&self, id: Digest) -> StorageResult<()> {
         self.put(&LostNote(id))
     }
 
     pub(super) fn list_possibly_lost_ids(&self) -> StorageResult<Vec<Digest>> {
         let mut ids = Vec::new();
         for LostNote(id) in self.list()? {
-            let entry = self.get::<OutboxEntry>(&id)?;
-            ids.extend(entry.filter(|entry| !entry.status.is_accepted()).map(|_| id));
+            let status = self.get::<OutboxEntry>(&id)?.map(|entry| entry.status);
+            let is_lost =
+                |it: &SendStatus| !it.is_accepted() && !matches!(it, SendStatus::Uploading(_));
+            ids.extend(status.filter(is_lost).map(|_| id));
         }
         Ok(ids)
     }
 
-    /// Ends the report of the entries whose note the user sends again as `draft`.
-    pub(super) fn dismiss_lost_copies(&self, draft: &Draft) -> StorageResult<()> {
-        for LostNote(id) in self.list()? {
+    /// Ends the report of the entries whose note the user sends again as `draft`, which has `own_entry_id`.
+    pub(super) fn dismiss_lost_copies(
+        &self,
+        draft: &Draft,
+        own_entry_id: Option<&Digest>,
+    ) -> StorageResult<()> {
+        for LostNote(id) in
+            self.list::<LostNote>()?.into_iter().filter(|it| Some(&it.0) != own_entry_id)
+        {
             let sent = self.get_sent_draft(&id)?.map(|sent| sent.draft);
             if sent.is_none_or(|sent| sent.id == draft.id || sent.has_same_text(draft)) {
                 self.delete::<LostNote>(&id)?;

@@ -82,6 +82,8 @@ pub struct SendReport {
     pub draft_id: Digest,
     /// Always true: the note is on disk before a send waits for the profile's lock.
     pub is_draft_stored: bool,
+    /// For [`Outcome::Refused`], whether the user has queued the same text since, so that it can still arrive.
+    pub has_queued_copy: bool,
     /// The record's id and log. `None` if the send was refused before it had an outbox entry.
     pub id: Option<Digest>,
     pub log: Option<LogId>,
@@ -138,6 +140,9 @@ impl Client {
 
     /// Sends a request or a reply. The profile keeps `draft` from before the first network call,
     /// whatever the outcome. Fails if `draft.id` has another status than [`DraftStatus::Unsent`].
+    ///
+    /// It takes a note with the same recipient and text out of the queue, and fails with
+    /// [`InputError::NoteBeingSent`](crate::InputError::NoteBeingSent) while a sync's upload of one is unresolved.
     pub async fn send_draft(&self, draft: &Draft) -> Result<SendReport, Error> {
         self.send_with_options(draft, &SendOptions::default(), pending()).await
     }

@@ -299,7 +299,6 @@ impl Transaction<'_> {
         let Some(entry) = self.get::<OutboxEntry>(id)? else {
             return self.apply_backup_event(id, event).map(|()| None);
         };
-        let was_unconfirmed = self.is_unconfirmed_direct_send(id)?;
         let was_accepted = entry.status.is_accepted();
         let mut entry = entry.apply_event(event);
         if entry.status == SendStatus::Refused {
@@ -310,20 +309,10 @@ impl Transaction<'_> {
             self.delete::<OutcomeSearch>(id)?;
         }
         self.put_outbox_entry(&entry)?;
-        if was_unconfirmed && !matches!(entry.status, SendStatus::Uploading(_)) {
-            ignore_damage(self.resolve_queued_copies(id, &entry.status))?;
-        }
-        if was_accepted && !entry.status.is_accepted() {
-            ignore_damage(self.reject_superseded_drafts(id))?;
+        if !was_accepted && entry.status.is_accepted() {
+            ignore_damage(self.end_copies_of_accepted_entry(id))?;
         }
         Ok(Some(entry))
-    }
-
-    /// Returns whether entry `id` is [`SendStatus::Uploading`], and not the upload of a sync.
-    pub(super) fn is_unconfirmed_direct_send(&self, id: &Digest) -> StorageResult<bool> {
-        let status = self.get::<OutboxEntry>(id)?.map(|entry| entry.status);
-        Ok(matches!(status, Some(SendStatus::Uploading(_)))
-            && self.get::<QueuedSend>(id)?.is_none())
     }
 
     pub(super) fn put_outbox_entry(&self, entry: &OutboxEntry) -> StorageResult<()> {

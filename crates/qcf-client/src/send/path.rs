@@ -18,6 +18,7 @@ use super::{
     OutboxEntry, PrivacyWarning, RecordBuilder, SendOptions, SendProgress, SendStatus,
     commit_padding::get_commit_interval,
     content::SealedDraft,
+    lost_notes::is_key_abandoned,
     status::{PendingReceipt, SendEvent, ServerState},
     submission::SendContent,
 };
@@ -49,7 +50,7 @@ pub(crate) struct Collected {
     /// See [`SendStatus::Incomplete`]. `outcome` is then [`Outcome::Unresolvable`].
     pub is_incomplete: bool,
     /// See [`SendEvent::PossiblyDropped`]. `outcome` is then [`Outcome::Unresolvable`].
-    is_possibly_dropped: bool,
+    pub is_possibly_dropped: bool,
     pub traffic: Traffic,
 }
 
@@ -183,23 +184,32 @@ impl PendingReceipt {
         (progress, shared): Downloads<'_>,
         guard: G,
     ) -> Collected {
-        let Resolution { mut outcomes, accepted, traffic } = match self.load_submission() {
+        let sent = self.load_submission();
+        let Resolution { mut outcomes, accepted, has_deleted_manifest, traffic } = match &sent {
             Some(sent) => {
-                Box::pin(core.resolve_with_shared(&sent, time_ms, progress, shared, guard)).await
+                Box::pin(core.resolve_with_shared(sent, time_ms, progress, shared, guard)).await
             }
-            None => {
-                Resolution { outcomes: Vec::new(), accepted: None, traffic: Traffic::default() }
-            }
+            None => Resolution {
+                outcomes: Vec::new(),
+                accepted: None,
+                has_deleted_manifest: false,
+                traffic: Traffic::default(),
+            },
         };
         let has_backup = self.has_backup();
         let backup_outcome = outcomes.pop_if(|_| has_backup);
         let is_abandoned = |it: &Outcome| matches!(it, Outcome::Refused(Refusal::BatchAbandoned));
         let is_incomplete = outcomes.iter().any(is_abandoned) && !outcomes.iter().all(is_abandoned);
         let outcome = combine_outcomes(outcomes);
+        let (network, key_number) =
+            (core.get_network(), sent.and_then(|it| it.find_first_key_number()));
+        // Only the manifest could tell whether the batch had finished before that.
+        let is_key_abandoned = key_number.is_some_and(|it| is_key_abandoned(&network, it));
         Collected {
             is_incomplete,
             is_possibly_dropped: matches!(outcome, Outcome::Unresolvable)
-                && self.can_have_been_dropped(&core.get_network(), time_ms),
+                && (has_deleted_manifest && is_key_abandoned
+                    || self.can_have_been_dropped(&network, time_ms)),
             outcome,
             accepted: accepted.map(|it| create_pending_receipt(&it, has_backup, self.due_ms)),
             is_backup_saved: matches!(backup_outcome, Some(Outcome::Saved(_))),

@@ -23,8 +23,9 @@ impl Entry for QueueOrigin {
 }
 
 impl Transaction<'_> {
-    /// Accompanies every change of the queue, and the upload of a sync. In a copy, it rejects the queued notes
-    /// and erases the stored work, whose secrets must seal one envelope each.
+    /// Accompanies every change of the queue, the upload of a sync and a direct send. In a copy, it rejects the
+    /// queued notes, erases the stored work, whose secrets must seal one envelope each, and gives up the random
+    /// mailbox, which the original may have named to any recipient.
     pub(crate) fn claim_queue(&self) -> StorageResult<()> {
         let stored = self.get::<QueueOrigin>(&())?.map(|origin| origin.0);
         let Some((origin, is_copy)) = self.advance_file_origin(stored.as_ref())? else {
@@ -34,6 +35,9 @@ impl Transaction<'_> {
         self.mark_origin_unpublished();
         if is_copy {
             self.delete::<StoredWork>(&())?;
+            if self.find_random_subscription()?.is_some() {
+                self.reveal_random_mailbox()?;
+            }
             for draft in [self.list_queued_drafts()?, self.list_uploading_drafts()?].concat() {
                 self.reject_draft(draft.id, &InputError::ProfileCopied)?;
             }

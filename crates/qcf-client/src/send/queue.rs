@@ -7,7 +7,7 @@ use qcf_protocol::{Address, Digest};
 
 use super::{Draft, SendOptions, collection::Caller};
 use crate::{
-    Client, Error, Mailbox, Profile, ProfileError, ProfileErrorKind,
+    Client, Error, InputError, Mailbox, Profile, ProfileError, ProfileErrorKind,
     profile::{Entry, StorageResult, Transaction},
 };
 
@@ -83,13 +83,16 @@ impl Client {
     /// Checks `draft` like a send, and stores it for later calls of [`Self::sync`], which send it exactly
     /// once. It uses no network, and blocks on the disk. The progress listener of `options` is not called.
     ///
-    /// [`Profile::delete_draft`] cancels it. Changing the draft, or sending it directly, takes it out of
-    /// the queue.
+    /// [`Profile::delete_draft`] cancels it. Changing the draft, or sending its text directly, takes it out
+    /// of the queue. Fails with [`InputError::NoteBeingSent`] while such a send is running or unconfirmed.
     pub fn queue_draft(&self, draft: &Draft, options: &SendOptions) -> Result<QueueReport, Error> {
         let network = self.core.get_network();
         let store_draft = |transaction: &Transaction| {
             if let Some(conflict) = transaction.find_conflict(draft, options.expected_version)? {
                 return Ok(Err(conflict.cause));
+            }
+            if transaction.has_pending_direct_copy(draft)? {
+                return Ok(Err(InputError::NoteBeingSent));
             }
             let checked = match transaction.check_draft(draft, options.allows_several_records)? {
                 Ok(checked) => checked,
@@ -103,7 +106,7 @@ impl Client {
             }
             transaction.store_network(&network)?;
             transaction.claim_queue()?;
-            let draft_id = transaction.enqueue_draft(draft)?;
+            let draft_id = transaction.enqueue_draft(draft, checked.get_record_count())?;
             let is_uploading = draft_id != draft.id;
             Ok(Ok(QueueReport {
                 draft_id,

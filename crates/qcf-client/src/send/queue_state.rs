@@ -52,9 +52,19 @@ enum StoredCause {
     ProfileCopied,
     WorkTooSlow,
     PossiblySentDirectly,
-    /// During its upload, the servers accepted this draft with its text. While that holds, it does not become
-    /// a draft again.
-    Superseded(Digest),
+    /// A direct send has taken the note from the queue. It takes effect if that send ends without a record.
+    DirectSend,
+    /// The draft needs more than its [`ConfirmedRecordCount`].
+    RecordCountExceeded,
+    /// During its upload, an earlier entry with its text turned out to be accepted.
+    AlreadyAccepted,
+}
+
+/// The records that a note needed when it was queued. A renewal can make the proof of a named one longer.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ConfirmedRecordCount {
+    draft_id: Digest,
+    count: u8,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,6 +91,15 @@ impl Entry for DequeuedNote {
     }
 }
 
+impl Entry for ConfirmedRecordCount {
+    const TABLE: &'static str = "confirmed_record_count";
+    type Key = Digest;
+
+    fn get_key(&self) -> Digest {
+        self.draft_id
+    }
+}
+
 impl Entry for ReplacedNote {
     const TABLE: &'static str = "replaced_note";
     type Key = Digest;
@@ -99,13 +118,15 @@ impl From<&InputError> for StoredCause {
             InputError::ProfileCopied => Self::ProfileCopied,
             InputError::WorkTooSlow => Self::WorkTooSlow,
             InputError::PossiblySentDirectly => Self::PossiblySentDirectly,
+            InputError::SeveralRecordsUnconfirmed(_) => Self::RecordCountExceeded,
+            InputError::NoteAlreadyAccepted => Self::AlreadyAccepted,
             _ => Self::InvalidDraft,
         }
     }
 }
 
 impl Profile {
-    /// Returns `None` for a draft that was never queued, or has been accepted, sent directly or deleted.
+    /// Returns `None` for a draft that was never queued, or has been accepted or deleted, or is sent directly.
     pub fn get_queue_state(&self, draft_id: &Digest) -> Result<Option<QueueState>, ProfileError> {
         self.read(|transaction| transaction.get_queue_state(draft_id))
     }
@@ -139,7 +160,12 @@ impl Transaction<'_> {
         };
         Ok(Some(QueueState::Rejected(match cause {
             StoredCause::Edited => return Ok(Some(QueueState::Edited)),
-            StoredCause::Superseded(_) => return Ok(None),
+            StoredCause::DirectSend if self.has_running_attempt(draft_id)? => return Ok(None),
+            StoredCause::DirectSend => InputError::DirectSendFailed,
+            StoredCause::AlreadyAccepted => InputError::NoteAlreadyAccepted,
+            StoredCause::RecordCountExceeded => {
+                self.check_draft(&draft, false)?.err().unwrap_or(InputError::DraftRejected)
+            }
             StoredCause::PossiblySentDirectly => InputError::PossiblySentDirectly,
             StoredCause::InvalidDraft => {
                 self.check_draft(&draft, true)?.err().unwrap_or(InputError::DraftRejected)
@@ -193,29 +219,62 @@ impl Transaction<'_> {
         Ok(self.get::<ReplacedNote>(id)?.map_or(*id, |note| note.successor_id))
     }
 
+    /// Returns the number of records that the user has confirmed for a queued note. Format version 5 has none.
+    pub(super) fn get_confirmed_record_count(&self, id: &Digest) -> StorageResult<Option<usize>> {
+        Ok(self.get::<ConfirmedRecordCount>(id)?.map(|row| row.count.into()))
+    }
+
     /// Stores `draft`, which has no conflict, as waiting. Returns the id under which its text is queued: a
     /// note with that text that is being uploaded replaces it.
-    pub(super) fn enqueue_draft(&self, draft: &Draft) -> StorageResult<Digest> {
-        let mut uploading_drafts = self.list_uploading_drafts()?.into_iter();
-        if let Some(uploading) = uploading_drafts.find(|it| it.has_same_text(draft)) {
-            self.replace_queued_draft(draft.id, uploading.id)?;
-            if !self.is_draft_superseded(&uploading.id)? {
-                self.delete::<DequeuedNote>(&uploading.id)?;
+    pub(super) fn enqueue_draft(
+        &self,
+        draft: &Draft,
+        record_count: usize,
+    ) -> StorageResult<Digest> {
+        let draft_id = match self.find_uploading_copy(draft)? {
+            Some(uploading) => {
+                self.replace_queued_draft(draft.id, uploading.id).map(|()| uploading.id)?
             }
-            return Ok(uploading.id);
-        }
+            None => {
+                self.store_edit(draft)?;
+                self.replace_queued_copies(draft)?;
+                self.delete_unsent_copies(draft)?;
+                self.dismiss_lost_copies(draft, None)?;
+                self.clear_send_marks(&draft.id)?;
+                self.reset_work_delay(&draft.id)?;
+                self.put(&QueuedNote(draft.id)).map(|()| draft.id)?
+            }
+        };
+        self.delete::<DequeuedNote>(&draft_id)?;
+        self.put(&ConfirmedRecordCount { draft_id, count: record_count as u8 }).map(|()| draft_id)
+    }
+
+    /// Stores `draft`, which has no conflict, for a direct send, and takes its text out of the queue. Syncs
+    /// then report the draft or its entry unless the servers accept it.
+    pub(super) fn store_for_direct_send(&self, draft: &Draft) -> StorageResult<()> {
+        let was_queued = self.is_waiting_or_rejected(&draft.id)?;
         self.store_edit(draft)?;
-        for copy in self.list_queued_drafts()? {
-            if copy.id != draft.id && copy.has_same_text(draft) {
-                self.replace_queued_draft(copy.id, draft.id)?;
-            }
+        self.dequeue_draft(&draft.id)?;
+        if self.replace_queued_copies(draft)? || was_queued {
+            self.put(&DequeuedNote { draft_id: draft.id, cause: StoredCause::DirectSend })?;
         }
-        self.delete_unsent_copies(draft)?;
-        self.dismiss_lost_copies(draft)?;
-        self.clear_send_marks(&draft.id)?;
-        self.reset_work_delay(&draft.id)?;
-        self.delete::<DequeuedNote>(&draft.id)?;
-        self.put(&QueuedNote(draft.id)).map(|()| draft.id)
+        Ok(())
+    }
+
+    /// Returns whether [`Self::store_for_direct_send`] has taken the text of `draft_id` out of the queue.
+    pub(super) fn is_taken_from_queue(&self, draft_id: &Digest) -> StorageResult<bool> {
+        let note = self.get::<DequeuedNote>(draft_id)?;
+        Ok(note.is_some_and(|note| matches!(note.cause, StoredCause::DirectSend)))
+    }
+
+    /// Ends the queue's other notes with the text of entry `id`, which the servers have accepted, and their reports.
+    pub(super) fn end_copies_of_accepted_entry(&self, id: &Digest) -> StorageResult<()> {
+        let Some(draft) = self.get_sent_draft(id)?.map(|sent| sent.draft) else { return Ok(()) };
+        self.replace_queued_copies(&draft)?;
+        if let Some(copy) = self.find_uploading_copy(&draft)?.filter(|it| it.id != draft.id) {
+            self.reject_draft(copy.id, &InputError::NoteAlreadyAccepted)?;
+        }
+        self.dismiss_lost_copies(&draft, Some(id))
     }
 
     /// Stores the unsent `draft`. Only the text that the user has queued may leave without her command.
@@ -231,6 +290,7 @@ impl Transaction<'_> {
 
     /// Ends the state of a note that is accepted, sent directly or deleted. Returns whether it had one.
     pub(super) fn dequeue_draft(&self, draft_id: &Digest) -> StorageResult<bool> {
+        self.delete::<ConfirmedRecordCount>(draft_id)?;
         let was_queued = self.delete::<QueuedNote>(draft_id)?;
         if was_queued {
             // An earlier backup still has the note in its queue.
@@ -241,70 +301,54 @@ impl Transaction<'_> {
 
     /// Takes a waiting note out of the queue, and an uploading one once its upload is known to be lost.
     pub(super) fn reject_draft(&self, draft_id: Digest, error: &InputError) -> StorageResult<()> {
-        if self.is_draft_superseded(&draft_id)? {
-            return Ok(());
-        }
         if self.get_queue_state(&draft_id)? == Some(QueueState::Waiting) {
+            self.dequeue_draft(&draft_id)?;
             self.mark_send_started(draft_id)?;
         }
         self.put(&DequeuedNote { draft_id, cause: error.into() })
-    }
-
-    /// Keeps the uploading note `draft_id` from returning to the queue: the servers have accepted its text as
-    /// draft `successor_id`.
-    pub(super) fn mark_draft_superseded(
-        &self,
-        draft_id: Digest,
-        successor_id: Digest,
-    ) -> StorageResult<()> {
-        self.put(&DequeuedNote { draft_id, cause: StoredCause::Superseded(successor_id) })?;
-        self.claim_queue()
-    }
-
-    /// Undoes [`Self::mark_draft_superseded`] for the draft of `entry_id`, which is no longer accepted. Another
-    /// direct send may have delivered the text, so the superseded notes are rejected, and not sent.
-    pub(super) fn reject_superseded_drafts(&self, entry_id: &Digest) -> StorageResult<()> {
-        let Some(sent) = self.get_sent_draft(entry_id)? else { return Ok(()) };
-        for DequeuedNote { draft_id, cause } in self.list()? {
-            if matches!(cause, StoredCause::Superseded(id) if id == sent.draft.id) {
-                self.put(&DequeuedNote { draft_id, cause: StoredCause::PossiblySentDirectly })?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn is_draft_superseded(&self, draft_id: &Digest) -> StorageResult<bool> {
-        let note = self.get::<DequeuedNote>(draft_id)?;
-        Ok(note.is_some_and(|note| matches!(note.cause, StoredCause::Superseded(_))))
-    }
-
-    /// Returns whether a direct send that is no longer pending has delivered the text of `draft_id`, or may have.
-    pub(super) fn is_possibly_sent_directly(&self, draft_id: &Digest) -> StorageResult<bool> {
-        let cause = self.get::<DequeuedNote>(draft_id)?.map(|note| note.cause);
-        Ok(matches!(cause, Some(StoredCause::Superseded(_) | StoredCause::PossiblySentDirectly)))
     }
 
     /// Makes the note of entry `id`, which will never appear, a queued draft again.
     pub(super) fn requeue_entry(&self, id: Digest) -> StorageResult<()> {
         let Some(draft_id) = self.revert_entry(&id)? else { return Ok(()) };
         match self.get::<DequeuedNote>(&draft_id)? {
-            Some(DequeuedNote { cause: StoredCause::Superseded(successor_id), .. }) => {
-                match self.get_latest_record_id(&successor_id)? {
-                    Some(_) => self.replace_queued_draft(draft_id, successor_id),
-                    None => self.replace_draft_with_tombstone(draft_id),
-                }
-            }
             Some(_) => self.delete::<QueuedNote>(&draft_id).map(drop),
             None => self.clear_send_marks(&draft_id),
         }
     }
 
+    fn is_waiting_or_rejected(&self, draft_id: &Digest) -> StorageResult<bool> {
+        let state = self.get_queue_state(draft_id)?;
+        Ok(matches!(state, Some(QueueState::Waiting | QueueState::Rejected(_))))
+    }
+
+    /// Lets `draft` replace the waiting and the rejected notes with its text, and returns whether there was one.
+    fn replace_queued_copies(&self, draft: &Draft) -> StorageResult<bool> {
+        let mut has_copy = false;
+        for copy in self.list::<Draft>()? {
+            if copy.id != draft.id
+                && copy.has_same_text(draft)
+                && self.is_waiting_or_rejected(&copy.id)?
+            {
+                self.replace_queued_draft(copy.id, draft.id)?;
+                has_copy = true;
+            }
+        }
+        Ok(has_copy)
+    }
+
+    /// Ends the state of the note of entry `id`, which has arrived or may have. The drafts with its text end
+    /// too, since a direct send of one may be waiting for the user's confirmation.
+    pub(super) fn dequeue_entry(&self, id: &Digest) -> StorageResult<()> {
+        let Some(draft) = self.get_sent_draft(id)?.map(|sent| sent.draft) else { return Ok(()) };
+        for copy in self.list::<Draft>()?.iter().filter(|it| it.has_same_text(&draft)) {
+            self.replace_queued_draft(copy.id, draft.id)?;
+        }
+        self.dequeue_draft(&draft.id).map(drop)
+    }
+
     /// Deletes draft `draft_id`, whose text is queued or sent as `successor_id`.
-    pub(super) fn replace_queued_draft(
-        &self,
-        draft_id: Digest,
-        successor_id: Digest,
-    ) -> StorageResult<()> {
+    fn replace_queued_draft(&self, draft_id: Digest, successor_id: Digest) -> StorageResult<()> {
         let earlier_ids = self.delete_predecessors(&draft_id)?;
         self.replace_draft_with_tombstone(draft_id)?;
         let mut ids = earlier_ids.into_iter().chain([draft_id]);

@@ -105,9 +105,19 @@ impl<'a> RecordBuilder<'a> {
         session_key: &SessionKey,
         note: &impl AsRef<NoteField>,
     ) -> Result<(Submission, ReplyKey), InputError> {
+        self.create_tagged_follow_up(recipient, token, ReplyTag::new(session_key), note)
+    }
+
+    pub(super) fn create_tagged_follow_up(
+        &self,
+        recipient: &Address,
+        token: &ThreadToken,
+        reply_tag: ReplyTag,
+        note: &impl AsRef<NoteField>,
+    ) -> Result<(Submission, ReplyKey), InputError> {
         let ephemeral = Ephemeral::generate(&mut rand::rng());
         let field = note.as_ref().as_bytes();
-        let plaintext = (token.create_follow_up(field, ReplyTag::new(session_key)))
+        let plaintext = (token.create_follow_up(field, reply_tag))
             .map_err(|_| InputError::FollowUpTooLong { size: field.len() })?;
         Ok(self.encrypt_request(recipient, &ephemeral, &plaintext))
     }

@@ -96,12 +96,14 @@ impl Transaction<'_> {
         UploadTerms { terms, slot_keys }: &UploadTerms,
         draft: Draft,
     ) -> StorageResult<Result<Result<Digest, QueueDelay>, InputError>> {
-        let checked = match self.check_draft(&draft, true)? {
+        let allows_several_records = self.get_confirmed_record_count(&draft.id)? != Some(1);
+        let checked = match self.check_draft(&draft, allows_several_records)? {
             Ok(checked) => checked,
             Err(error) => return Ok(Err(error)),
         };
+        // Earlier builds queued a text beside its direct send.
         if self.has_pending_direct_copy(&draft)? {
-            return Ok(Ok(Err(QueueDelay::EarlierUpload)));
+            return Ok(Err(InputError::PossiblySentDirectly));
         }
         // It would take a mailbox of its own, although it need not.
         if let Some(recipient) = checked.get_anonymous_recipient()

@@ -97,7 +97,7 @@ pub(super) enum SendEvent {
     /// The verified log of the expired record lacks it, or the manifest of its finished slot does.
     NotInLog,
     NoReceipt,
-    /// Like [`Self::NoReceipt`], so late that the servers may have deleted its batch unfinished.
+    /// Like [`Self::NoReceipt`], if the servers may have deleted its batch unfinished, or abandoned it.
     PossiblyDropped,
     /// See [`SendStatus::Incomplete`].
     PartAbandoned,

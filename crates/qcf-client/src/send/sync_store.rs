@@ -15,7 +15,6 @@ use tokio::time::Instant;
 
 use super::{
     Draft, OutboxEntry, SendStatus,
-    content::RetainedFollowUp,
     lost_notes::{UndeliveredNote, is_key_abandoned},
     status::SendEvent,
     sync_upload::QueueDelay,
@@ -210,9 +209,7 @@ impl Transaction<'_> {
         // A repeat commits too, which makes a commit durable that a kill has cut short.
         let (id, progress) = (Draft::generate_id(), ManifestProgress::default());
         self.put(&UnconfirmedUpload { id, slot, entry_id, progress })?;
-        if !(started.is_repeat && self.has_direct_copy(entry_id)?) {
-            started.entry = self.load_uploading_entry(entry_id)?;
-        }
+        started.entry = self.load_uploading_entry(entry_id)?;
         started.lock = Some((id, self.acquire_lock(self.get_upload_lock_id())?));
         Ok(started)
     }
@@ -239,13 +236,6 @@ impl Transaction<'_> {
         } else if end.is_replaced {
             // A note makes a commit slower, so the padding in its place is resolved like any other.
             self.put(&UnconfirmedUpload { entry_id: None, ..upload })?;
-        }
-        // Padding has repeated a note whose text is sent directly. No sync asks for its manifests any more.
-        if end.is_confirmed
-            && entry_id.is_none()
-            && let Some((id, _)) = self.load_uploading_entry(upload.entry_id)?
-        {
-            self.dequeue_unresolved_entry(id, SendEvent::NoReceipt)?;
         }
         match (entry_id, end.accepted) {
             (Some(id), Some(accepted)) => self.accept_entry(id, &accepted),
@@ -279,9 +269,11 @@ impl Transaction<'_> {
         };
         let key_number = self.get::<UndeliveredNote>(&entry_id)?.map_or(0, |it| it.key_number);
         let has_one_slot = sent.get_last_slot() == sent.get_first_slot();
+        let has_later_slot =
+            !has_one_slot || sent.get_first_slot().find_next_with_expiry(network).is_some();
         match manifest_match {
-            // Its later records may have another key, and arrive.
-            ManifestMatch::Absent if !has_one_slot && is_key_abandoned(network, key_number) => {
+            // Its later records may have another key, and whoever has decrypted one can submit it again.
+            ManifestMatch::Absent if has_later_slot && is_key_abandoned(network, key_number) => {
                 self.dequeue_unresolved_entry(entry_id, SendEvent::KeyAbandoned).map(|()| None)
             }
             ManifestMatch::Uncertain => {
@@ -328,29 +320,9 @@ impl Transaction<'_> {
         self.apply_event(&id, event).map(|_| Some(id))
     }
 
-    /// Returns whether a direct send has the text of outbox entry `id`, and has arrived or still may.
-    fn has_direct_copy(&self, id: Option<Digest>) -> StorageResult<bool> {
-        let Some(sent) = id.map_or(Ok(None), |id| self.get_sent_draft(&id))? else {
-            return Ok(false);
-        };
-        Ok(self.is_possibly_sent_directly(&sent.draft.id)?
-            || self.has_pending_direct_copy(&sent.draft)?)
-    }
-
-    /// Applies `event`, after which no sync can learn whether entry `id` has arrived. Syncs report the entry
-    /// unless the servers have accepted a direct send of its text.
+    /// Applies `event`, after which no sync can learn whether entry `id` has arrived. Syncs then report it.
     fn dequeue_unresolved_entry(&self, id: Digest, event: SendEvent) -> StorageResult<()> {
-        let sent = self.get_sent_draft(&id)?;
-        let is_superseded = sent.map_or(Ok(false), |it| self.is_draft_superseded(&it.draft.id))?;
         self.dequeue_entry(&id)?;
-        self.mark_note_lost(id, event)?;
-        if is_superseded { self.delete_lost_note(&id) } else { Ok(()) }
-    }
-
-    fn dequeue_entry(&self, id: &Digest) -> StorageResult<()> {
-        let sent = self.get_sent_draft(id)?;
-        let Some(draft_id) = sent.map(|sent| sent.draft.id) else { return Ok(()) };
-        self.delete::<RetainedFollowUp>(&draft_id)?;
-        self.dequeue_draft(&draft_id).map(drop)
+        self.mark_note_lost(id, event)
     }
 }

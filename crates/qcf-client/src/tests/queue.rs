@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use qcf_protocol::{
     Request,
     constants::UPLOAD_SIZE,
-    mixing::{MixingRequest, WORK_LIFETIME_MS},
+    mixing::{MixingRequest, PaddedUpload, WORK_LIFETIME_MS},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep, timeout};
@@ -296,6 +296,47 @@ async fn upload_that_a_relay_delays_beyond_its_slot_ends_alike_for_a_note_and_fo
     }
 }
 
+/// The upload is in time for its release, and the relay withholds its answer until the slot has ended.
+#[tokio::test(start_paused = true)]
+async fn late_acceptance_ends_alike_for_a_note_and_for_padding() {
+    let simulation = create_simulation();
+    let ada = User::register(&simulation, &get_ada());
+    let (reader, source) = (User::new(&simulation), User::new(&simulation));
+    for user in [&reader, &source] {
+        run_sync(user).await;
+    }
+    queue(&source, &create_draft("once"));
+    let mut observations = Vec::new();
+    for (user, accepted_count) in [(&reader, 0), (&source, 1)] {
+        simulation.advance_time(SYNC_INTERVAL_MS);
+        // Its bytes stop the client's timeouts.
+        simulation.lock().is_relay_trickling = true;
+        let delay_answer = async {
+            while simulation.find_call_time(Call::is_sync_upload).is_none() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            // The downlink is busy for 20 s, and then so fast that the answer's size does not matter.
+            simulation.lock().bytes_per_s = Some(1);
+            simulation.lock().transmit(20);
+            simulation.lock().bytes_per_s = Some(100_000_000);
+            sleep(Duration::from_secs(10)).await;
+            simulation.advance_time(2 * SLOT_MS);
+            Instant::now()
+        };
+        let sync = async { (record_sync(&simulation, user).await, Instant::now()) };
+        let ((((calls, _), upload), end), slot_end) = tokio::join!(biased; sync, delay_answer);
+        assert!(end > slot_end, "the answer has arrived before the end of its slot");
+        assert_eq!((upload.is_confirmed, upload.accepted_ids.len()), (true, accepted_count));
+        simulation.lock().bytes_per_s = None;
+        simulation.lock().is_relay_trickling = false;
+        sync_later(&simulation, user).await;
+        let has_manifest_request = simulation.take_calls().iter().any(Call::is_collection);
+        observations.push((calls, end - slot_end, has_manifest_request));
+    }
+    assert_eq!(observations[1], observations[0]);
+    assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn sync_ends_one_timeout_after_its_terms_if_no_server_answers_its_upload() {
     let simulation = create_simulation();
@@ -321,10 +362,14 @@ async fn lost_upload_is_repeated_while_its_slot_is_open() {
     queue(&source, &create_draft("repeated"));
     simulation.set_mixing_behavior(MixingBehavior::StallUpload);
     assert_eq!(run_sync(&source).await.upload.unwrap().delay, Some(QueueDelay::Network));
-    let submission = find_upload(&simulation.take_calls()).submission.clone().unwrap();
+    let first_upload = find_upload(&simulation.take_calls()).clone();
+    assert!(first_upload.submission.is_some());
     simulation.set_mixing_behavior(MixingBehavior::Honest);
     assert_eq!(run_sync(&source).await.upload.unwrap().accepted_ids.len(), 1);
-    assert_eq!(find_upload(&simulation.take_calls()).submission, Some(submission));
+    let repeat = find_upload(&simulation.take_calls()).clone();
+    // Each upload names its own release, by the server's clock.
+    assert!(repeat.release_ms > first_upload.release_ms);
+    assert_eq!(PaddedUpload { release_ms: first_upload.release_ms, ..repeat }, first_upload);
 }
 
 #[tokio::test(start_paused = true)]

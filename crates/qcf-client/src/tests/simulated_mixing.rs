@@ -126,14 +126,6 @@ impl Simulation {
         batches.entry(slot + slot_offset).or_default().extend(records);
     }
 
-    /// Returns whether a batch or a log has the record of `submission`.
-    pub fn has_record(&self, submission: &Submission) -> bool {
-        let state = self.lock();
-        let log = state.ledger.logs.get(&submission.log);
-        state.mixing.batches.values().flatten().any(|(it, _)| it.record == submission.record)
-            || log.is_some_and(|records| records.contains(&submission.record))
-    }
-
     /// Returns the time of the first recorded call for which `predicate` holds.
     pub fn find_call_time(&self, predicate: fn(&Call) -> bool) -> Option<Instant> {
         self.lock().calls.iter().find(|call| predicate(call)).map(|call| call.time)

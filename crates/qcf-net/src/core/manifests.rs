@@ -1,8 +1,8 @@
-//! Learns the outcome of a submission from manifests. What is downloaded depends on its batches alone,
-//! and it is searched after the connection has closed.
+//! Learns the outcome of a submission from manifests. What is downloaded depends on its batches and the
+//! abandoned keys alone, and it is searched after the connection has closed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
@@ -37,6 +37,8 @@ pub struct Resolution {
     pub outcomes: Vec<Outcome>,
     /// The submission with its acceptance, if only this call has got that.
     pub accepted: Option<SentSubmission>,
+    /// Whether the servers have deleted a manifest, so that a record is [`Outcome::Unresolvable`].
+    pub has_deleted_manifest: bool,
     pub traffic: Traffic,
 }
 
@@ -101,6 +103,8 @@ impl Core {
         let manifests = operation.download_manifests(&sent, time_ms, progress, shared).await;
         let traffic = operation.get_traffic();
         drop((operation, guard));
+        let has_deleted_manifest =
+            manifests.as_ref().is_ok_and(|results| results.values().any(|it| it.is_err()));
         let outcomes = match manifests {
             Ok(manifests) => {
                 let core = self.clone();
@@ -117,7 +121,7 @@ impl Core {
             _ => Ok(outcomes),
         });
         let outcomes = outcomes.unwrap_or_else(|cause| vec![Outcome::Unknown(cause); record_count]);
-        Resolution { outcomes, accepted, traffic }
+        Resolution { outcomes, accepted, has_deleted_manifest, traffic }
     }
 
     /// `manifests` has each slot of `sent`.
@@ -126,6 +130,11 @@ impl Core {
         sent: &SentSubmission,
         manifests: &BTreeMap<u64, Arc<ManifestResult>>,
     ) -> Vec<Outcome> {
+        let is_listed = |index| {
+            let mut finished =
+                manifests.values().filter_map(|result| result.as_ref().as_ref().ok());
+            finished.any(|manifest| sent.is_listed(index, manifest))
+        };
         let search_record = |index| match &*manifests[&sent.get_manifest_query(index).slot.number] {
             Ok(manifest) => match sent.search_manifest(index, manifest) {
                 ManifestMatch::Saved(proof) => {
@@ -133,6 +142,8 @@ impl Core {
                     let receipt = proof.verify_under(&self.get_network(), checkpoint);
                     receipt.map_or(Outcome::Unresolvable, |it| Outcome::Saved(Box::new(it)))
                 }
+                // Someone has submitted it again, so it is saved without a receipt.
+                ManifestMatch::Absent if is_listed(index) => Outcome::Unresolvable,
                 ManifestMatch::Absent if sent.is_accepted() => {
                     Outcome::Refused(Refusal::BatchAbandoned)
                 }
@@ -146,7 +157,7 @@ impl Core {
 }
 
 impl Operation {
-    /// Returns the result of each slot of `sent`, by its number, once all of them are finished.
+    /// Returns the result of each slot that can have a record of `sent`, by its number, once all of them are finished.
     async fn download_manifests(
         &self,
         sent: &SentSubmission,
@@ -154,18 +165,25 @@ impl Operation {
         progress: &Mutex<ManifestProgress>,
         shared: &SharedManifests,
     ) -> Result<BTreeMap<u64, Arc<ManifestResult>>, UnknownCause> {
-        let mut manifests = BTreeMap::new();
-        // Batches finish in the order of their slots, so nothing is downloaded before the last has.
-        for query in (0..sent.get_record_count()).rev().map(|it| sent.get_manifest_query(it)) {
-            let Entry::Vacant(entry) = manifests.entry(query.slot.number) else { continue };
-            let download = async || match self.download_manifest(&query, time_ms, progress).await {
-                Ok(Err(Outcome::Unknown(cause))) => Err(cause),
-                Ok(result) => Ok(Arc::new(result)),
-                Err(error) => Err(UnknownCause::Collection(error.into())),
-            };
-            entry.insert(shared.get_cell(&query).get_or_init(download).await.clone()?);
+        loop {
+            let queries = sent.list_manifest_queries(&self.get_network());
+            let mut manifests = BTreeMap::new();
+            // Batches finish in the order of their slots, so nothing is downloaded before the last has.
+            for query in queries.iter().rev() {
+                let download = async || match self.download_manifest(query, time_ms, progress).await
+                {
+                    Ok(Err(Outcome::Unknown(cause))) => Err(cause),
+                    Ok(result) => Ok(Arc::new(result)),
+                    Err(error) => Err(UnknownCause::Collection(error.into())),
+                };
+                let result = shared.get_cell(query).get_or_init(download).await.clone()?;
+                manifests.insert(query.slot.number, result);
+            }
+            // The checkpoint of a manifest can bring the change that abandons the key.
+            if queries == sent.list_manifest_queries(&self.get_network()) {
+                return Ok(manifests);
+            }
         }
-        Ok(manifests)
     }
 
     /// The inner error is the outcome if there is no whole manifest yet, or no more. For the other

@@ -186,6 +186,12 @@ impl StoredEnvelope {
 }
 
 impl MixingSlot {
+    /// Returns the next slot if its records have the same period and expiry, as in the last hour of a period.
+    pub fn find_next_with_expiry(&self, network: &Network) -> Option<Self> {
+        let next = network.get_mixing_slot(self.number + 1).ok();
+        next.filter(|next| (next.period, next.expiry_s) == (self.period, self.expiry_s))
+    }
+
     pub fn get_log_count(&self) -> NonZeroU32 {
         NonZeroU32::new(self.mailbox_count).expect("every layout has the desk mailbox")
     }

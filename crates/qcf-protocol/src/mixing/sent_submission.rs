@@ -1,6 +1,9 @@
 //! What a sender keeps of a submission until she has its receipts, and her search of a manifest.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_mixnet::{EncryptionKey, RowOpening};
@@ -31,7 +34,7 @@ pub struct SentSubmission {
 /// What a whole manifest says of one record.
 pub enum ManifestMatch {
     Saved(Box<SavedProof>),
-    /// The record will never appear.
+    /// The record will never appear, unless its key is abandoned: see [`SentSubmission::list_manifest_queries`].
     Absent,
     /// Another record of its mailbox has its fingerprint, so only the mailbox tells its position.
     Ambiguous,
@@ -124,7 +127,40 @@ impl SentSubmission {
         }
     }
 
-    /// `manifest` is that of [`Self::get_manifest_query`] for `index`.
+    /// Returns one query for each slot that can have one of the records, in the order of the slots.
+    ///
+    /// Whoever has decrypted a record under a key that `network` has abandoned can submit it again, to any batch
+    /// of a slot with its expiry. Without an acceptance, the key can be any.
+    pub fn list_manifest_queries(&self, network: &Network) -> Vec<ManifestQuery> {
+        let min_key_number = network.get_config().parameters.min_key_number.into();
+        let is_abandoned = self.find_first_key_number().unwrap_or(0) < min_key_number;
+        let mut queries = BTreeMap::new();
+        for query in (0..self.records.len()).map(|index| self.get_manifest_query(index)) {
+            if !is_abandoned {
+                queries.insert(query.slot.number, query);
+                continue;
+            }
+            for slot in successors(Some(query.slot), |slot| slot.find_next_with_expiry(network)) {
+                queries.insert(
+                    slot.number,
+                    ManifestQuery { slot, first_index: 0, last_index: u16::MAX },
+                );
+            }
+        }
+        queries.into_values().collect()
+    }
+
+    /// Returns whether any batch of `manifest` lists the record at `index`. Only a salted fingerprint counts,
+    /// since whoever has seen the record can forge an unsalted one.
+    pub fn is_listed(&self, index: usize, manifest: &Manifest) -> bool {
+        let SentRecord { slot, mailbox, record, .. } = self.records[index];
+        let id = compute_record_id(LogId { period: slot.period, mailbox }, &record.hash_leaf());
+        manifest.list_parts().any(|(part, ..)| {
+            part.find_entries(mailbox, &id).any(|entry| entry.fingerprint.get_salt().is_some())
+        })
+    }
+
+    /// `manifest` has the batches of [`Self::get_manifest_query`] for `index`.
     pub fn search_manifest(&self, index: usize, manifest: &Manifest) -> ManifestMatch {
         let SentRecord { slot, mailbox, record, key, ref randomizer } = self.records[index];
         let log = LogId { period: slot.period, mailbox };

@@ -3,7 +3,8 @@
 use qcf_protocol::Rejection;
 
 use super::{
-    SLOT_MS, create_simulation, direct_copies::send_directly, queue, run_sync, sync_later,
+    SLOT_MS, create_long_note, create_simulation, direct_copies::send_directly, empty_queue, queue,
+    run_sync, states::lose_upload, sync_later,
 };
 use crate::{
     SendStatus,
@@ -76,10 +77,10 @@ async fn late_sync_reports_no_note_whose_period_is_retained() {
     }
 }
 
-/// journal/bugs/open/mixing/abandon-2.md
+/// journal/bugs/fixed/mixing/abandon-2.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a later batch has the record")]
 async fn record_of_an_abandoned_batch_is_refused_only_if_no_later_batch_has_it() {
+    let mut queries = Vec::new();
     for slot_offset in [None, Some(0), Some(1)] {
         let simulation = create_simulation();
         advance_to_last_hour(&simulation);
@@ -91,7 +92,12 @@ async fn record_of_an_abandoned_batch_is_refused_only_if_no_later_batch_has_it()
         simulation.abandon_key();
         slot_offset.inspect(|offset| simulation.resubmit_records(*offset));
         simulation.advance_time(4 * SLOT_MS);
+        simulation.take_calls();
         source.collect_all_receipts().await.unwrap();
+        let calls = simulation.take_calls();
+        queries
+            .push(Vec::from_iter(calls.iter().filter_map(|it| it.get_mixing_request().cloned())));
+        assert_eq!(queries.last(), queries.first(), "the queries depend on a manifest");
         let (expected_status, expected_notes) = match slot_offset {
             None => (SendStatus::Refused, vec![]),
             Some(_) => (SendStatus::AcceptedWithoutReceipt, vec!["tip"]),
@@ -102,9 +108,8 @@ async fn record_of_an_abandoned_batch_is_refused_only_if_no_later_batch_has_it()
     }
 }
 
-/// journal/bugs/open/mixing/abandon-2.md
+/// journal/bugs/fixed/mixing/abandon-2.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a later batch has the record")]
 async fn unconfirmed_note_that_a_later_slot_may_deliver_does_not_return_to_the_queue() {
     let simulation = create_simulation();
     advance_to_last_hour(&simulation);
@@ -118,4 +123,36 @@ async fn unconfirmed_note_that_a_later_slot_may_deliver_does_not_return_to_the_q
     let upload = sync_later(&simulation, &source).await;
     let counts = (upload.queued_count, upload.possibly_lost_ids.len());
     assert_eq!(counts, (0, 1), "a later batch has the record");
+}
+
+/// journal/bugs/fixed/client/history-301.md
+#[tokio::test(start_paused = true)]
+async fn lost_upload_under_a_later_key_than_the_abandoned_one_returns_to_the_queue() {
+    let simulation = create_simulation();
+    simulation.abandon_key();
+    let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+    queue(&source, &create_draft(&create_long_note()));
+    lose_upload(&simulation, &source).await;
+    simulation.advance_time(6 * SLOT_MS);
+    assert_eq!(run_sync(&source).await.upload.unwrap().possibly_lost_ids, []);
+    empty_queue(&simulation, &source).await;
+    assert_eq!(list_notes(&ada.fetch_fresh().await), [create_long_note()]);
+}
+
+/// journal/bugs/fixed/client/history-302.md
+#[tokio::test(start_paused = true)]
+async fn direct_send_under_an_abandoned_key_is_not_called_accepted_after_its_period_is_deleted() {
+    let simulation = create_simulation();
+    let [source, later_source] = [(); 2].map(|()| User::new(&simulation));
+    let draft = create_draft("tip");
+    let _ = send_directly(&simulation, &source, &draft, MixingBehavior::Honest).await;
+    simulation.abandon_key();
+    let _ = send_directly(&simulation, &later_source, &draft, MixingBehavior::Honest).await;
+    simulation.advance_time(100 * DAY_MS);
+    for (user, expected_status) in
+        [(source, SendStatus::Unresolvable), (later_source, SendStatus::AcceptedWithoutReceipt)]
+    {
+        user.resolve_outbox().await.unwrap();
+        assert_eq!(list_statuses(&user), [expected_status]);
+    }
 }

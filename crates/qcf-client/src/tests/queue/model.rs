@@ -5,7 +5,11 @@
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use qcf_protocol::{Digest, Rejection};
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use rustix::fs::{XattrFlags, setxattr};
 use tempfile::TempDir;
 use tokio::time::timeout;
@@ -15,8 +19,8 @@ use super::{
     queue, run_sync,
 };
 use crate::{
-    Client, Codename, Draft, DraftStatus, Error, FetchOptions, InputError, Outcome, Profile,
-    Recipient, SendStatus, SyncUpload,
+    Client, Codename, Draft, DraftStatus, Error, FetchOptions, InputError, Profile, Recipient,
+    SendOptions, SendStatus, SyncUpload,
     tests::{
         simulated_mixing::MixingBehavior,
         simulation::{Behavior, Simulation},
@@ -36,18 +40,13 @@ enum Expectation {
     AtMostOnce,
     /// Like `Withdrawn`, but a restore may have made it a rejected draft.
     RestoredWithdrawn,
-    /// The servers have accepted a direct send of its text, so no sync sends or reports it.
-    SentDirectly,
-    /// A direct send of its text is unconfirmed. One of the two arrives, or the syncs report the note.
-    PossiblySentDirectly,
 }
 
 /// One text, with every draft under which the user has queued it.
 struct ModelNote {
     drafts: Vec<Draft>,
     expectation: Expectation,
-    /// How often its text may arrive: twice if a direct send has followed an upload that the servers hold.
-    max_count: usize,
+    has_direct_send: bool,
 }
 
 struct Model {
@@ -124,7 +123,7 @@ impl Model {
         self.notes.push(ModelNote {
             drafts: vec![draft],
             expectation: Expectation::Delivered,
-            max_count: 1,
+            has_direct_send: false,
         });
     }
 
@@ -137,6 +136,11 @@ impl Model {
             return;
         };
         let draft = note.drafts.choose(rng).unwrap().clone();
+        // A refused direct send may have had its backup sent, and is reported until it is deleted.
+        let is_refused = |_: &Digest, status: &SendStatus| *status == SendStatus::Refused;
+        if note.has_direct_send && list_entry_texts(profile, is_refused).contains(&draft.note) {
+            return;
+        }
         match rng.random_range(0..5) {
             0 | 1 if list_unaccepted_texts(profile).contains(&draft.note) => {
                 let copy = Draft { id: Draft::generate_id(), ..draft };
@@ -184,16 +188,11 @@ impl Model {
             }
             2..6 => self.send_queued_text(&source).await,
             6..9 => {
-                let texts = list_unaccepted_texts(source.get_profile());
-                for note in
-                    self.notes.iter().filter(|it| it.expectation == Expectation::SentDirectly)
-                {
+                let texts = list_unconfirmed_direct_texts(source.get_profile());
+                for note in self.notes.iter().filter(|it| texts.contains(&it.drafts[0].note)) {
                     let copy = Draft { id: Draft::generate_id(), ..note.drafts[0].clone() };
-                    if texts.contains(&copy.note)
-                        && !source.get_profile().is_unanswerable_reply(&copy).unwrap()
-                    {
-                        assert!(queue(&source, &copy).is_uploading);
-                    }
+                    let options = SendOptions::default().with_several_records();
+                    source.queue_draft(&copy, &options).unwrap_err();
                 }
             }
             _ => {
@@ -206,35 +205,54 @@ impl Model {
         }
     }
 
+    /// Sends a text that is queued or has left the queue unsent. A sync may run while the draft awaits a
+    /// confirmation, or while the send has no record yet.
     async fn send_queued_text(&mut self, source: &Client) {
-        let (profile, texts) = (source.get_profile(), list_unaccepted_texts(source.get_profile()));
-        let is_queued = |note: &&mut ModelNote| {
+        let profile = source.get_profile();
+        let draft_texts = profile.list_drafts().unwrap().into_iter().map(|draft| draft.note);
+        let texts = Vec::from_iter(draft_texts.chain(list_unaccepted_texts(profile)));
+        let is_unsent = |note: &&mut ModelNote| {
             note.expectation == Expectation::Delivered && texts.contains(&note.drafts[0].note)
         };
-        let Some(note) = self.notes.iter_mut().find(is_queued) else { return };
+        let Some(note) = self.notes.iter_mut().filter(is_unsent).choose(&mut self.rng) else {
+            return;
+        };
         let copy = Draft { id: Draft::generate_id(), ..note.drafts[0].clone() };
         if profile.is_unanswerable_reply(&copy).unwrap() {
             return;
         }
-        let has_arrived = profile.list_outbox().unwrap().iter().any(|entry| {
-            let sent = profile.get_sent_draft(&entry.get_id()).unwrap();
-            sent.unwrap().note == copy.note && self.simulation.has_record(&entry.submission)
-        });
-        let behaviors =
-            [MixingBehavior::Honest, MixingBehavior::OfflineUpload, MixingBehavior::StallUpload];
-        let behavior = *behaviors.choose(&mut self.rng).unwrap();
-        let report = send_directly(&self.simulation, source, &copy, behavior).await;
-        if let Outcome::Refused(_) = report.outcome {
-            if self.rng.random_bool(0.7) {
-                profile.delete_draft(&copy.id).unwrap();
-            }
-            return;
+        let mut is_saved = false;
+        if self.rng.random_bool(0.2) {
+            is_saved = profile.save_draft(&copy).is_ok();
+            run_sync(source).await;
         }
-        note.max_count += usize::from(has_arrived);
-        note.expectation = match behavior {
-            MixingBehavior::Honest => Expectation::SentDirectly,
-            _ => Expectation::PossiblySentDirectly,
+        let options = SendOptions::default().with_several_records().without_waiting();
+        let claimed = match source.try_claim_draft(&copy, &options) {
+            Ok(claimed) => claimed.unwrap(),
+            Err(Error::Input(InputError::NoteBeingSent)) => {
+                assert!(list_unaccepted_texts(profile).contains(&copy.note));
+                return drop(profile.delete_draft(&copy.id).unwrap());
+            }
+            Err(Error::Input(InputError::DraftDeleted)) if is_saved => return,
+            Err(error) => panic!("{error}"),
         };
+        note.has_direct_send = true;
+        note.drafts.push(copy.clone());
+        if self.rng.random_bool(0.3) {
+            run_sync(source).await;
+        }
+        drop(claimed);
+        let behaviors = [
+            MixingBehavior::Honest,
+            MixingBehavior::OfflineUpload,
+            MixingBehavior::StallUpload,
+            MixingBehavior::RejectUpload(Rejection::NoQuorum),
+        ];
+        // Otherwise the send is killed before it has a record.
+        if self.rng.random_bool(0.8) {
+            let behavior = *behaviors.choose(&mut self.rng).unwrap();
+            let _ = send_directly(&self.simulation, source, &copy, behavior).await;
+        }
     }
 
     /// Runs two syncs at once, whose reports nobody reads.
@@ -283,11 +301,6 @@ impl Model {
                 Expectation::Withdrawn | Expectation::RestoredWithdrawn => {
                     Expectation::RestoredWithdrawn
                 }
-                // The backup may have the unconfirmed upload, and lack the direct send.
-                Expectation::SentDirectly | Expectation::PossiblySentDirectly => {
-                    note.max_count = 2;
-                    Expectation::AtMostOnce
-                }
                 _ => Expectation::AtMostOnce,
             };
         }
@@ -301,21 +314,16 @@ impl Model {
         assert_eq!(upload.delay.is_some(), upload.queued_count > 0);
         let accepted_texts = list_entry_texts(profile, |_, status| status.is_accepted());
         let reported_texts = list_reported_texts(profile, upload);
-        let texts = [queued_texts, accepted_texts, reported_texts.clone()].concat();
-        for ModelNote { drafts, expectation, max_count } in &self.notes {
+        let direct_texts = list_unconfirmed_direct_texts(profile);
+        let texts = [queued_texts, accepted_texts, direct_texts, reported_texts].concat();
+        for ModelNote { drafts, expectation, .. } in &self.notes {
             let (text, count) = (&drafts[0].note, count_text(&texts, &drafts[0].note));
             match expectation {
                 Expectation::Delivered => assert_eq!(count, 1, "{text}: {upload:?}"),
                 Expectation::Withdrawn => assert_eq!(count, 0, "{text}: {upload:?}"),
                 Expectation::AtMostOnce | Expectation::RestoredWithdrawn => {
-                    assert!(count <= *max_count, "{text}: {upload:?}")
+                    assert!(count <= 1, "{text}: {upload:?}")
                 }
-                // An abandonment also reports its queued upload, if the servers had accepted that.
-                Expectation::SentDirectly => assert!(
-                    self.has_abandoned_key && *max_count > 1 || !reported_texts.contains(text),
-                    "{text}: {upload:?}"
-                ),
-                Expectation::PossiblySentDirectly => {}
             }
         }
     }
@@ -327,22 +335,27 @@ impl Model {
             self.simulation.advance_time(3 * SLOT_MS);
             upload = run_sync(&source).await.upload.unwrap();
             self.check_report(&source, &upload);
-            if upload.queued_count == 0 {
+            if upload.queued_count == 0
+                && list_unconfirmed_direct_texts(source.get_profile()).is_empty()
+            {
                 break;
             }
         }
         assert_eq!(upload.queued_count, 0, "{upload:?}");
         let lost_texts =
             list_entry_texts(source.get_profile(), |id, _| upload.possibly_lost_ids.contains(id));
-        let has_direct_send = |text: &String| {
-            let mut notes = self.notes.iter().filter(|note| note.drafts[0].note == *text);
-            notes.any(|it| it.expectation == Expectation::PossiblySentDirectly || it.max_count > 1)
-        };
+        let direct_drafts = self.notes.iter().filter(|it| it.has_direct_send);
+        let direct_drafts = Vec::from_iter(direct_drafts.flat_map(|note| &note.drafts));
+        let has_direct_send = |text: &String| direct_drafts.iter().any(|it| it.note == *text);
         assert!(self.has_abandoned_key || lost_texts.iter().all(has_direct_send), "{upload:?}");
-        assert!(
-            upload.rejected_drafts.iter().all(|it| it.1 == InputError::ProfileCopied),
-            "{upload:?}"
-        );
+        for (id, error) in &upload.rejected_drafts {
+            let is_direct = direct_drafts.iter().any(|it| it.id == *id);
+            assert!(
+                *error == InputError::ProfileCopied
+                    || is_direct && *error == InputError::DirectSendFailed,
+                "{upload:?}"
+            );
+        }
         self.simulation.advance_time(5 * SLOT_MS);
         self.ada.fetch_fresh().await;
         let inbox = self.ada.get_profile().list_messages().unwrap();
@@ -352,7 +365,7 @@ impl Model {
         let backups = restored.get_profile().list_restored_requests().unwrap();
         let reported_texts = list_reported_texts(source.get_profile(), &upload);
         assert!(!received_texts.iter().any(|text| text.starts_with("edit")));
-        for (index, ModelNote { drafts, expectation, max_count }) in self.notes.iter().enumerate() {
+        for (index, ModelNote { drafts, expectation, .. }) in self.notes.iter().enumerate() {
             let (text, count) = (&drafts[0].note, count_text(&received_texts, &drafts[0].note));
             let has_backup =
                 backups.iter().any(|it| it.note.starts_with(&format!("note {index}.")));
@@ -363,12 +376,7 @@ impl Model {
                 Expectation::Withdrawn | Expectation::RestoredWithdrawn => {
                     assert_eq!((count, has_backup), (0, false), "{text}")
                 }
-                Expectation::SentDirectly | Expectation::PossiblySentDirectly
-                    if !self.has_abandoned_key && !reported_texts.contains(text) =>
-                {
-                    assert!((1..=*max_count).contains(&count), "{count} of {text}")
-                }
-                _ => assert!(count <= *max_count, "{count} of {text}"),
+                _ => assert!(count <= 1, "{count} of {text}"),
             }
         }
     }
@@ -402,6 +410,12 @@ fn list_unaccepted_texts(profile: &Profile) -> Vec<String> {
         matches!(status, SendStatus::Uploading(_)) && profile.is_queued_send(id).unwrap()
     });
     waiting_texts.chain(uploading_texts).collect()
+}
+
+fn list_unconfirmed_direct_texts(profile: &Profile) -> Vec<String> {
+    list_entry_texts(profile, |id, status| {
+        matches!(status, SendStatus::Uploading(_)) && !profile.is_queued_send(id).unwrap()
+    })
 }
 
 fn list_reported_texts(profile: &Profile, upload: &SyncUpload) -> Vec<String> {

@@ -13,6 +13,7 @@ use super::{
 use crate::{
     Client, Draft, Error, InputError, Profile, QueueDelay, QueueState, Recipient, SendOptions,
     SendStatus,
+    profile::OpenRequest,
     tests::{
         simulated_mixing::MixingBehavior,
         simulation::{Call, Simulation},
@@ -148,17 +149,80 @@ async fn sync_reports_an_upload_whose_manifests_are_deleted() {
     assert_eq!((upload.queued_count, upload.possibly_lost_ids.len()), (0, 1));
 }
 
-/// journal/bugs/fixed/client/queue-207.md
+/// journal/bugs/fixed/client/resend-301.md
 #[tokio::test(start_paused = true)]
-async fn lost_upload_does_not_return_to_the_queue_once_its_text_is_sent_directly() {
+async fn lost_follow_up_can_be_sent_again_after_its_reply_is_deleted() {
+    for is_deleted_early in [true, false] {
+        let simulation = create_simulation();
+        let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+        let profile = source.get_profile();
+        let request_id = source.send_saved(&get_ada(), "tip").await.id.unwrap();
+        ada.fetch_fresh().await;
+        let _ = ada.reply(&request_id, &create_note("When?")).await.unwrap();
+        let reply_id = run_sync(&source).await.messages[0].id;
+        queue(&source, &Draft::new(Recipient::SenderOf { request_id: reply_id }, "Friday"));
+        if is_deleted_early {
+            profile.delete(&reply_id).unwrap();
+        }
+        let lost_id = run_sync(&source).await.upload.unwrap().accepted_ids[0];
+        profile.delete_existing_messages(&[reply_id]).unwrap();
+        simulation.abandon_key();
+        assert_eq!(sync_later(&simulation, &source).await.possibly_lost_ids, [lost_id]);
+        queue(&source, &profile.begin_resend(&lost_id).unwrap());
+        profile.delete(&lost_id).unwrap();
+        empty_queue(&simulation, &source).await;
+        let report = ada.fetch_fresh().await;
+        assert_eq!(list_notes(&report), ["Friday"]);
+        assert!(report.messages[0].is_follow_up);
+        assert_eq!(report.messages[0].answered_reply, Some(crate::AnsweredReply::Own(reply_id)));
+    }
+}
+
+/// journal/bugs/fixed/client/resend-302.md
+#[tokio::test(start_paused = true)]
+async fn resend_leaves_the_queue_once_its_original_is_found_saved() {
+    for is_uploading in [false, true] {
+        let simulation = create_simulation();
+        let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
+        queue(&source, &create_draft("once"));
+        let id = run_sync(&source).await.upload.unwrap().accepted_ids[0];
+        simulation.abandon_batches(0);
+        assert_eq!(sync_later(&simulation, &source).await.possibly_lost_ids, [id]);
+        queue(&source, &source.get_profile().begin_resend(&id).unwrap());
+        if is_uploading {
+            lose_upload(&simulation, &source).await;
+        }
+        simulation.advance_time(4 * SLOT_MS);
+        source.collect_all_receipts().await.unwrap();
+        empty_queue(&simulation, &source).await;
+        assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
+    }
+}
+
+/// journal/bugs/fixed/client/growth-301.md
+#[tokio::test(start_paused = true)]
+async fn named_note_that_a_renewal_makes_longer_needs_a_new_confirmation() {
     let simulation = create_simulation();
-    let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
-    queue(&source, &create_draft("once"));
-    lose_upload(&simulation, &source).await;
-    let _ = source.send_saved(&get_ada(), "once").await;
-    empty_queue(&simulation, &source).await;
-    assert_eq!(list_notes(&ada.fetch_fresh().await), ["once"]);
-    assert!(source.get_profile().list_drafts().unwrap().is_empty());
+    let (ada, long_note) = (User::register(&simulation, &get_ada()), create_long_note());
+    let recipient = Recipient::Address { address: "bob@news.example".into(), is_named: true };
+    let count_records =
+        |draft: &Draft| ada.get_profile().measure_draft(draft).unwrap().record_count;
+    let drafts = (1..).map(|length| Draft::new(recipient.clone(), &long_note[..length]));
+    let draft = drafts.take_while(|it| count_records(it) == Some(1)).last().unwrap();
+    queue(&ada, &draft);
+    simulation.advance_time(DAY_MS);
+    let mut credential = simulation.issue_credential(&get_ada());
+    // A larger roster has a longer bitmap of signers.
+    credential.certificate.signers = (0..40).collect();
+    ada.store_credential(&credential);
+    assert_eq!(count_records(&draft), Some(2));
+
+    let upload = sync_later(&simulation, &ada).await;
+    let is_rejected =
+        matches!(upload.rejected_drafts[..], [(_, InputError::SeveralRecordsUnconfirmed(_))]);
+    assert!(is_rejected && upload.accepted_ids.is_empty(), "{upload:?}");
+    queue(&ada, &draft);
+    assert_eq!(sync_later(&simulation, &ada).await.accepted_ids.len(), 1);
 }
 
 /// journal/bugs/fixed/client/queue-206.md
@@ -246,6 +310,40 @@ async fn copy_of_a_profile_uses_neither_the_queue_nor_the_work_of_the_original()
     assert_eq!(count_envelope_uploads(&simulation.take_calls()), 0);
     let upload = run_sync(&copy).await.upload.unwrap();
     assert_eq!((upload.accepted_ids.len(), upload.queued_count), (1, 0));
+}
+
+/// journal/bugs/fixed/client/tools-306.md
+#[tokio::test(start_paused = true)]
+async fn restored_profile_does_not_name_the_mailbox_that_the_original_has_named() {
+    for (is_queued, is_overwritten) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let simulation = create_simulation();
+        let source = User::new(&simulation);
+        run_sync(&source).await;
+        let path = source.directory.path().join("profile.db");
+        let backup = fs::read(&path).unwrap();
+        let _ = source.send_saved(&get_ada(), "first").await;
+        let [named_mailbox] = source.get_profile().list_mailboxes().unwrap()[..] else {
+            panic!("the request has not named the random mailbox");
+        };
+        if !is_overwritten || setxattr(&path, "user.probe", &[0], XattrFlags::empty()).is_err() {
+            fs::rename(&path, path.with_extension("old")).unwrap();
+        }
+        fs::write(&path, backup).unwrap();
+
+        let copy = source.reopen();
+        let recipient = Recipient::Address { address: "bob@news.example".into(), is_named: false };
+        let draft = Draft::new(recipient, "second");
+        if is_queued {
+            queue(&copy, &draft);
+            empty_queue(&simulation, &copy).await;
+        } else {
+            let _ = copy.send_draft(&draft).await.unwrap();
+        }
+        let requests = copy.get_profile().read(|it| it.list::<OpenRequest>()).unwrap();
+        assert_eq!(requests.len(), 1);
+        assert_ne!(requests[0].mailbox, named_mailbox);
+    }
 }
 
 /// Queues a note, cancels it, and overwrites the profile with its state in between. Returns the number of

@@ -211,3 +211,42 @@ async fn entry_of_a_suspended_send_that_never_left_gets_no_backup() {
     let report = User::new(&simulation).restore_requests(&get_ada(), &codename).await.unwrap();
     assert_eq!(report.request_ids, [id]);
 }
+
+/// journal/bugs/fixed/client/wipebackup-1.md
+#[tokio::test(start_paused = true)]
+async fn backup_that_has_connected_does_not_leave_after_a_wipe() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let source = User::new(&simulation);
+    let _ = source.send_saved(&get_ada(), "tip").await;
+    source.get_codename().await.unwrap();
+    simulation.take_calls();
+    let wipe_profile = async {
+        while simulation.find_call_time(|_| true).is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        crate::Profile::wipe(source.directory.path()).unwrap();
+    };
+    let _ = tokio::join!(source.back_up_requests(), wipe_profile);
+    assert_eq!(take_uploads(&simulation).len(), 0);
+}
+
+/// journal/bugs/fixed/client/codename-1.md
+#[tokio::test(start_paused = true)]
+async fn failed_draft_and_refused_entry_are_unfinished_until_their_note_is_sent() {
+    for has_entry in [false, true] {
+        let simulation = Simulation::with_slots(4, SLOT_S);
+        let ((source, _), draft) = (create_source(&simulation).await, create_draft("tip"));
+        match has_entry {
+            true => simulation.set_mixing_behavior(MixingBehavior::AbandonBatch),
+            false => simulation.set_all(Behavior::Offline),
+        }
+        let report = source.send_draft(&draft).await.unwrap();
+        assert!(matches!(report.outcome, Outcome::Refused(_)) && report.id.is_some() == has_entry);
+        let list_ids = || source.get_profile().list_unfinished_sends().unwrap().failed_draft_ids;
+        assert_eq!(list_ids(), [draft.id]);
+        simulation.set_mixing_behavior(MixingBehavior::Honest);
+        simulation.set_all(Behavior::Honest);
+        let _ = source.send_saved(&get_ada(), "tip").await;
+        assert_eq!(list_ids(), []);
+    }
+}

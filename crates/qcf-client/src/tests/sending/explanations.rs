@@ -4,7 +4,9 @@ use qcf_protocol::mixing::get_manifest_log;
 
 use super::*;
 use crate::{
-    explanation::{describe_empty_restore, describe_outcome, describe_resend, get_status_name},
+    explanation::{
+        describe_empty_restore, describe_outcome, describe_resend, describe_status, get_status_name,
+    },
     tests::note_parts::create_long_text,
 };
 
@@ -145,4 +147,20 @@ async fn unconfirmed_request_is_not_described_as_lacking_only_its_backup() {
     let report = user.send_with_options(&draft, &SendOptions::default(), stop).await.unwrap();
     let text = describe_outcome(&report, &simulation.initial_network);
     assert!(text.contains("may or may not arrive") && !text.contains("backup"), "{text}");
+}
+
+/// journal/bugs/fixed/client/due-1.md
+#[tokio::test(start_paused = true)]
+async fn accepted_entry_promises_no_delivery_at_a_time_that_has_passed() {
+    let simulation = Simulation::with_slots(4, SLOT_S);
+    let user = User::new(&simulation);
+    let id = send_without_waiting(&user).await.id.unwrap();
+    let status = user.get_profile().get_outbox_entry(&id).unwrap().unwrap().status;
+    let SendStatus::Accepted(mut pending) = status else { panic!("{status:?}") };
+    for (due_ms, expected) in [(u64::MAX, "will deliver it at"), (0, "was due at")] {
+        pending.due_ms = due_ms;
+        let status = SendStatus::Accepted(pending.clone());
+        let text = describe_status(&status, None, &simulation.initial_network);
+        assert!(text.contains(expected) && text.contains("Do not send it again"), "{text}");
+    }
 }

@@ -80,7 +80,7 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
     let unfinished = client.get_profile().list_unfinished_sends().map_err(convert_error)?;
     let (missing_ids, unconfirmed_ids) =
         (&unfinished.missing_backup_ids, unfinished.list_unconfirmed_ids());
-    let json = json!({ "codename": *words, "missing_backups": missing_ids, "unconfirmed_requests": unconfirmed_ids });
+    let json = json!({ "codename": *words, "missing_backups": missing_ids, "unconfirmed_requests": unconfirmed_ids, "failed_drafts": unfinished.failed_draft_ids });
     let mut text = format!("{}\n\n{}", *words, describe_codename(&client.get_core().get_network()));
     if let count @ 1.. = missing_ids.len() {
         text += &format!(
@@ -101,7 +101,14 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
             the profile yet: `qcf outbox` says what to do."
         );
     }
-    let is_ready = missing_ids.is_empty() && unconfirmed_ids.is_empty();
+    let failed_count = unfinished.failed_draft_ids.len();
+    if failed_count > 0 {
+        text += &format!(
+            "\nThe send of {failed_count} of your notes has failed, so they will not arrive, and no codename \
+            restores them. `qcf outbox` shows them. Send or delete them before you wipe the profile."
+        );
+    }
+    let is_ready = missing_ids.is_empty() && unconfirmed_ids.is_empty() && failed_count == 0;
     Ok(Report::new(json, text).with_exit(if is_ready { Exit::Done } else { Exit::Unknown }))
 }
 

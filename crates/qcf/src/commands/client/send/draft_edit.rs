@@ -35,19 +35,15 @@ impl From<Draft> for DraftEdit {
 }
 
 impl DraftEdit {
-    /// Stores a draft that has a note. A new one takes the id that `find_copy` returns, as after a repeated
-    /// command, so that a deletion, edit or send of that copy stops this command.
-    fn store_in(
-        &mut self,
-        profile: &Profile,
-        find_copy: fn(&Profile, &Draft) -> Result<Option<Digest>, ProfileError>,
-    ) -> Result<Option<DraftConflict>, ProfileError> {
+    /// Stores a draft that has a note. A new one takes the id of a draft with its text, as after a repeated
+    /// command, so that a deletion, edit, send or sync of that copy stops this command.
+    fn store_in(&mut self, profile: &Profile) -> Result<Option<DraftConflict>, ProfileError> {
         if !self.is_storable(profile) {
             return Ok(None);
         }
         let draft = &mut self.draft;
         if profile.get_draft_status(&draft.id)?.is_none() {
-            draft.id = find_copy(profile, draft)?.unwrap_or(draft.id);
+            draft.id = profile.find_draft_with_text(draft)?.unwrap_or(draft.id);
         }
         let conflict = profile.save_edit(draft, Some(self.expected_version))?;
         if conflict.is_none() {
@@ -56,12 +52,9 @@ impl DraftEdit {
         Ok(conflict)
     }
 
-    /// Like [`Self::store_in`], and fails if another editor has made the send impossible. A new draft never
-    /// takes the id of a queued one, which must stay queued if this send is refused.
+    /// Like [`Self::store_in`], and fails if another editor has made the send impossible.
     pub fn store_before_send(&mut self, profile: &Profile) -> Result<(), CommandError> {
-        let conflict = self
-            .store_in(profile, Profile::find_unqueued_draft_with_text)
-            .map_err(convert_error)?;
+        let conflict = self.store_in(profile).map_err(convert_error)?;
         conflict.map_or(Ok(()), |conflict| Err(convert_error(conflict.cause)))
     }
 
@@ -111,7 +104,7 @@ pub fn keep_draft_after(
     profile: &Profile,
     mut edit: DraftEdit,
 ) -> CommandError {
-    let id = match edit.store_in(profile, Profile::find_draft_with_text) {
+    let id = match edit.store_in(profile) {
         Ok(None) if edit.is_storable(profile) => edit.draft.id,
         Err(ProfileError { kind: ProfileErrorKind::Locked, .. }) => edit.draft.id,
         Ok(Some(DraftConflict { copy_id: Some(copy_id), .. })) => copy_id,
@@ -143,9 +136,9 @@ mod tests {
 
     use super::*;
 
-    /// journal/bugs/fixed/client/last-206.md
+    /// journal/bugs/fixed/client/direct-301.md
     #[tokio::test]
-    async fn refused_send_that_was_stored_before_its_warning_leaves_its_text_queued() {
+    async fn send_that_waits_at_a_warning_has_the_id_of_the_queued_note_with_its_text() {
         let network =
             Network::parse(include_str!("../../../../../../vectors/network.toml")).unwrap();
         let directory = tempfile::tempdir().unwrap();
@@ -162,9 +155,11 @@ mod tests {
         for edit in &mut edits {
             assert!(edit.store_before_send(profile).is_ok());
         }
-        assert_eq!(edits[0].draft.id, edits[1].draft.id);
+        assert_eq!(edits.each_ref().map(|edit| edit.draft.id), [queued_id; 2]);
+        assert_eq!(profile.get_queue_state(&queued_id).unwrap(), Some(QueueState::Waiting));
         let report = client.send_with_options(&edits[0].draft, &options, async {}).await.unwrap();
         assert!(matches!(report.outcome, Outcome::Refused(_)), "{report:?}");
-        assert_eq!(profile.get_queue_state(&queued_id).unwrap(), Some(QueueState::Waiting));
+        let expected_state = QueueState::Rejected(InputError::DirectSendFailed);
+        assert_eq!(profile.get_queue_state(&queued_id).unwrap(), Some(expected_state));
     }
 }

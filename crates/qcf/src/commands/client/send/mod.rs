@@ -341,13 +341,9 @@ impl CommonArguments {
                 false => "the request's backup has no receipt; `qcf codename` sends it again",
             });
         }
-        // The send has its outcome, which a profile that cannot be read must not hide.
-        let has_queued_copy = matches!(report.outcome, Outcome::Refused(_))
-            && client.get_profile().has_queued_copy(&edit.draft).unwrap_or_default();
         let output = create_report(
             &report,
             &edit.draft,
-            has_queued_copy,
             words.as_deref().map(String::as_str),
             &client.get_core().get_network(),
         );

@@ -58,12 +58,10 @@ pub fn create_options(is_waiting: bool, is_temporary: bool) -> SendOptions {
     if is_waiting { options } else { options.without_waiting() }
 }
 
-/// `codename` is that of a temporary profile, which keeps no draft and no outbox. `has_queued_copy` says
-/// whether the queue holds the text of `draft`.
+/// `codename` is that of a temporary profile, which keeps no draft and no outbox.
 pub fn create_report(
     report: &SendReport,
     draft: &Draft,
-    has_queued_copy: bool,
     codename: Option<&str>,
     network: &Network,
 ) -> Report {
@@ -91,7 +89,7 @@ pub fn create_report(
             describe_receipt(receipt),
             describe_outcome(report, network)
         ),
-        Outcome::Refused(refusal) if has_queued_copy => format!(
+        Outcome::Refused(refusal) if report.has_queued_copy => format!(
             "Refused. {}\nCause: {refusal}.\nThe same note is still queued, so `qcf sync` can deliver it to \
              {recipient}. `qcf outbox` shows it.",
             describe_refusal(refusal)
@@ -233,15 +231,13 @@ mod tests {
         let core = qcf_client::Core::new(network.clone(), transport, Default::default());
         let client = Client::new(core, Profile::open_temporary().unwrap()).unwrap();
         let recipient = Recipient::Address { address: "ada@news.example".into(), is_named: false };
-        let options = SendOptions::default();
-        client.queue_draft(&Draft::new(recipient.clone(), "queued"), &options).unwrap();
-        for (note, expected_text) in
-            [("queued", "is still queued"), ("other", "Nothing will reach")]
+        let (draft, options) = (Draft::new(recipient, "tip"), SendOptions::default());
+        let mut report = client.send_with_options(&draft, &options, async {}).await.unwrap();
+        for (has_queued_copy, expected_text) in
+            [(true, "is still queued"), (false, "Nothing will reach")]
         {
-            let draft = Draft::new(recipient.clone(), note);
-            let report = client.send_with_options(&draft, &options, async {}).await.unwrap();
-            let has_queued_copy = client.get_profile().has_queued_copy(&draft).unwrap();
-            let output = create_report(&report, &draft, has_queued_copy, None, &network);
+            report.has_queued_copy = has_queued_copy;
+            let output = create_report(&report, &draft, None, &network);
             assert!(output.text.contains(expected_text), "{}", output.text);
         }
     }
@@ -264,7 +260,7 @@ mod tests {
         report.outcome = Outcome::Saved(Box::new(receipt));
         for (is_backed_up, expected) in [(false, Exit::Unknown), (true, Exit::Done)] {
             report.is_backed_up = Some(is_backed_up);
-            let output = create_report(&report, &draft, false, Some("words"), &network);
+            let output = create_report(&report, &draft, Some("words"), &network);
             let json: serde_json::Value = serde_json::from_str(&output.json).unwrap();
             assert_eq!((&json["outcome"], output.exit), (&json!("saved"), expected));
             assert_eq!(json["is_backed_up"], is_backed_up);
