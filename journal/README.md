@@ -151,6 +151,7 @@ Up to release 0.3, sends passed through separate mix processes. Where a current 
 | [profile-storage](decisions/profile-storage.md) | Profile storage, and why pages are spooled | Partly superseded by [fetch-pipeline](decisions/fetch-pipeline.md) and [locked-profiles](decisions/locked-profiles.md) |
 | [locked-profiles](decisions/locked-profiles.md) | What a locked profile shows | Current |
 | [queue-state](decisions/queue-state.md) | One owner for the state of a queued note | Current |
+| [one-sender-for-a-text](decisions/one-sender-for-a-text.md) | A direct send of a text that is queued | Current |
 | [profile-locks](decisions/profile-locks.md) | A profile's locks lose no note and overrun no budget | Current |
 | [apps](decisions/apps.md) | Bindings and the local page | Current |
 

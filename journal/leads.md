@@ -40,8 +40,6 @@ Suspicions from model-run tests and readings that nobody has tried yet. Some dat
 A model-run test of the command line, the page and the bindings saw these. None has a test.
 
 - English that is dense with names and figures takes two records from about 340 characters.
-- During an outage, an accepted entry still names a delivery time that has passed.
-- On a terminal, the first line of the note's prompt appears twice once she types.
 
 ## From the attempts to break the fixes of the queue, syncs, revocation and slow links
 
@@ -55,5 +53,3 @@ A model-run test of the command line, the page and the bindings saw these. None 
 | A relay that delays the shared download of revocations may link a watch's mailboxes | By reading |
 | `release_held_pages` moves up to 1 GiB in one transaction, and each new list of revocations scans all requests in one | By reading. Either may exceed a time budget |
 | A sync that lacks 19 kB of revocations used 105 kB more at 32 kbit/s | Seen once |
-| A lost follow-up whose reply was deleted cannot be sent again; a queued resend stays queued after the original is found saved | By reading |
-| A named note that grows to two records after a renewal leaves the queue without a confirmation | By reading |

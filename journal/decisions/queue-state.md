@@ -28,8 +28,3 @@ sends backups, abandons keys and restores the file. Its syncs run in pairs, are 
 sync, every note must be in exactly one reported state. At the end, each has arrived once or is reported, and neither a cancelled text nor
 its backup has left. A second test adds direct sends of queued texts, which are accepted, refused or unconfirmed, and copies of the profile.
 Their absence had hidden [last-201](../bugs/fixed/client/last-201.md).
-
-## What remains
-
-A named note that grows to two records after a renewal leaves without a new confirmation. Rejecting it would hold back a note that its user
-has queued.

@@ -43,7 +43,6 @@ Suspicions from model-run tests and readings, with what became of each. An id na
 | A saved send exits with 1 if its output fails | client-14 |
 | `--draft --edit` of a saved entry loses the note | client-14 |
 | A backup can leave after its entry was deleted | outbox-1 |
-| A backup can leave after its profile was wiped | Repeated on real processes; unchanged. Its request has left already, and after the wipe only that backup reaches her replies. codenames.md says so |
 | `qcf codename` can back up an entry that later becomes a draft again | outbox-2 |
 | Ctrl-C during a wait for the profile's lock still stores the envelope | outbox-3 |
 | A refused resend whose original was saved says "safe to send again" | outbox-4 |
@@ -51,7 +50,6 @@ Suspicions from model-run tests and readings, with what became of each. An id na
 | `is_accepted` is false for a final unknown entry | Seen on real processes, for a request that had arrived and whose receipt was 8 days old. The outcome is `unknown`, and client.md states the field's meaning. Unchanged |
 | The lost reports send-2 and send-3 | Not recovered. A fresh reading of the send path, the search and the restore found nothing beyond outbox-1 to outbox-4 and the next row. 226 sends on real processes, under random signals, suspensions, link failures, lock holders and concurrent commands, had no false outcome, lost note or double delivery, after the fixes |
 | A signal while a resumed send turns its entry into a draft: it might report `unknown` for what is then a draft | Not reproduced in 5 aimed tries, or in those 226. The report and the entry were both `unknown`. By reading, the commit would have to end between the signal and the exit, and the draft is then listed |
-| `qcf codename` exits with 0 beside a draft whose send has failed, or a refused entry | By reading; unchanged. That note was never confirmed, `qcf outbox` lists it, and `qcf wipe` asks about notes that have not left |
 | Repeated read errors report an intact profile as damaged | store-1, which covers retest-1 |
 | A watch's wait for the profile's lock can change which poll is skipped on a slow link | store-2, in part still open |
 | The lock change of source-2 has no test | It has one now, which fails with the earlier watch.rs |

@@ -35,12 +35,12 @@ impl Client {
 
     /// Sends the missing backups and finishes the uploads of their requests, which takes as long as a send.
     /// Returns the ids of the requests that the codename may still not restore, or that no quorum has
-    /// accepted, and those of the drafts that are being sent.
+    /// accepted, and those of the drafts that are being sent or whose send has failed.
     pub async fn back_up_requests(&self) -> Result<Vec<String>> {
         self.run(|client| async move { Ok(client.back_up_requests().await?) }).await?;
         let unfinished = self.run_offline(|profile| Ok(profile.list_unfinished_sends()?)).await?;
         let mut ids = unfinished.missing_backup_ids.clone();
-        for id in unfinished.list_unconfirmed_ids() {
+        for id in [unfinished.list_unconfirmed_ids(), unfinished.failed_draft_ids].concat() {
             ids.extend(Some(id).filter(|id| !ids.contains(id)));
         }
         Ok(encode_ids(&ids))

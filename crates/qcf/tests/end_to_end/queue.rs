@@ -175,3 +175,21 @@ fn codename_and_wipe_say_that_a_queued_note_waits_for_a_sync() {
     ui.get("codename").expect(200, "A queued note waits for a sync");
     ui.get("profile").expect(200, "The queue holds 1 note.");
 }
+
+/// journal/bugs/fixed/client/direct-301.md and codename-1.md
+#[test]
+fn queued_note_stays_queued_after_a_declined_send_and_is_a_failed_draft_after_a_refused_one() {
+    let cluster = launch_without_relays();
+    let source = cluster.create_client("source");
+    // Its hidden character needs a confirmation.
+    let send =
+        |options: &[&'static str]| [&["send", REPORTER, "--note", "t\u{200b}ip"], options].concat();
+    let draft_id = source.run(&send(&["--yes", "--queue"])).expect_json(0)["draft_id"].take();
+    let output = source.build_command(&send(&[])).run_text();
+    assert!(output.stderr.contains("The note is still queued"), "{output:?}");
+    assert_eq!(source.run(&send(&["--yes"])).expect_json(3)["draft_id"], draft_id);
+    assert_eq!(source.run(&["codename"]).expect_json(4)["failed_drafts"], json!([draft_id]));
+    TestUi::launch(&source).get("codename").expect(200, ">Not sent<");
+    source.run(&["delete", draft_id.as_str().unwrap()]).expect_json(0);
+    source.run(&["codename"]).expect_json(0);
+}

@@ -26,3 +26,5 @@ still arrives twice.
 the upload unconfirmed beside a confirmed repeat would make the next sync download manifests, which shows that it held a note.
 
 **Test.** `tests/queue/direct_copies.rs`, and the model test `direct_sends_of_queued_texts_lose_no_note_and_repeat_none`.
+
+**Since then.** [One sender for a text](../../../decisions/one-sender-for-a-text.md) has replaced this fix. `tests/queue/direct_copies.rs` tests that rule.

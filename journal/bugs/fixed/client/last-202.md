@@ -10,3 +10,5 @@ without looking at the cause.
 
 **Test.** `text_that_was_sent_directly_during_its_lost_upload_arrives_once_if_queued_again`,
 `sync_in_the_same_slot_repeats_no_upload_whose_text_was_sent_directly`.
+
+**Since then.** [One sender for a text](../../../decisions/one-sender-for-a-text.md) has replaced this fix. `tests/queue/direct_copies.rs` tests that rule.

@@ -8,3 +8,5 @@ note as a rejected draft.
 **Fix.** The mark of an accepted direct send is final. See [last-201](last-201.md).
 
 **Test.** `text_that_was_sent_directly_is_no_rejected_draft_in_a_copied_profile`.
+
+**Since then.** [One sender for a text](../../../decisions/one-sender-for-a-text.md) has replaced this fix. `tests/queue/direct_copies.rs` tests that rule.

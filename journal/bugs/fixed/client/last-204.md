@@ -11,3 +11,5 @@ again sends it. No request changes.
 **Option that failed.** Deleting the mark would send the note unasked, although another direct send may have delivered its text.
 
 **Test.** `queued_note_is_not_erased_if_its_accepted_direct_send_is_refused_later`.
+
+**Since then.** [One sender for a text](../../../decisions/one-sender-for-a-text.md) has replaced this fix. `tests/queue/direct_copies.rs` tests that rule.

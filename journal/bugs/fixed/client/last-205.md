@@ -8,3 +8,5 @@ A sync in the same slot repeated the note, which arrived twice.
 **Fix.** That cause also makes the repeat padding, and syncs then report the note as possibly lost. Padding has the requests of a note.
 
 **Test.** `sync_in_the_same_slot_repeats_no_upload_after_an_unconfirmed_direct_send_is_deleted`.
+
+**Since then.** [One sender for a text](../../../decisions/one-sender-for-a-text.md) has replaced this fix. `tests/queue/direct_copies.rs` tests that rule.

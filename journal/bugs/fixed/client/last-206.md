@@ -8,3 +8,5 @@ draft was queued, the send took it out of the queue, and a refusal left it there
 **Cost.** Declining the warning leaves an ordinary draft beside the queued one.
 
 **Test.** `refused_send_that_was_stored_before_its_warning_leaves_its_text_queued`.
+
+**Since then.** [One sender for a text](../../../decisions/one-sender-for-a-text.md) has replaced this fix. `tests/queue/direct_copies.rs` tests that rule.

@@ -8,3 +8,5 @@ next sync delivered the queued note.
 **Limit.** The texts of the page, the outbox and the bindings still describe only the refused send.
 
 **Test.** `refusal_says_that_nothing_arrives_only_without_a_queued_copy`.
+
+**Since then.** [direct-304](direct-304.md) has moved the check into the report of a send, and ended that limit.

@@ -15,4 +15,7 @@
 
 **Test.** None, because virtual time does not see computation. No audit was run.
 
-**Left.** `qcf codename` still compresses after a connection if it has first finished an interrupted upload or waited for a receipt. So does a send during which the profile gets its codename, within the padding.
+**Later.** `qcf codename` still compressed after a connection if it had first finished an interrupted upload or waited for a receipt. It now compresses the note of every
+request without a saved backup before its first connection.
+
+**Left.** A send during which the profile gets its codename compresses within the padding of its commit.

@@ -9,3 +9,5 @@
 **Cost.** If that upload has arrived, the text still arrives twice. A terminal and the page ask first, and a script may send one text twice.
 
 **Test.** `lost_upload_does_not_return_to_the_queue_once_its_text_is_sent_directly`.
+
+**Since then.** [One sender for a text](../../../decisions/one-sender-for-a-text.md) has replaced this fix. `tests/queue/direct_copies.rs` tests that rule.

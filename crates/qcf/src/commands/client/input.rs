@@ -133,8 +133,9 @@ fn prompt_codename() -> anyhow::Result<Zeroizing<String>> {
 /// with `previous_note`.
 pub fn read_note_text(max_size: usize, previous_note: &str) -> io::Result<Zeroizing<String>> {
     if io::stdin().is_terminal() {
+        // After a prompt that ends with a line break, the line editor redraws one row too low.
         let prompt =
-            format!("{}\nType the note, then Ctrl-D on an empty line.\n", NoteSize::LIMIT_TEXT);
+            format!("{}\nType the note, then Ctrl-D on an empty line.\n> ", NoteSize::LIMIT_TEXT);
         let line_break = if previous_note.is_empty() { "" } else { "\n" };
         let initial_text = Zeroizing::new([previous_note, line_break].concat());
         return edit_answer(&prompt, PromptKind::Text, &initial_text);

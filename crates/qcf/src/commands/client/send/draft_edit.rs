@@ -3,7 +3,7 @@
 use anyhow::anyhow;
 use qcf_client::{
     Digest, Draft, DraftConflict, DraftStatus, InputError, Profile, ProfileError, ProfileErrorKind,
-    SendStatus,
+    QueueState, SendStatus,
 };
 
 use crate::{
@@ -110,11 +110,18 @@ pub fn keep_draft_after(
         Ok(Some(DraftConflict { copy_id: Some(copy_id), .. })) => copy_id,
         _ => return error,
     };
+    let is_queued = matches!(profile.get_queue_state(&id), Ok(Some(QueueState::Waiting)));
     let (cause, id, option) = (&error.cause, format_short_id(&id), get_named_option(&edit.draft));
     if matches!(profile.is_unanswerable_reply(&edit.draft), Ok(true)) {
         let cause = anyhow!(
             "{cause:#}\nThe note is kept as a draft, which cannot be sent: it answers a notice, or a \
              message or request that the profile lacks. `qcf outbox` shows it, and `qcf delete {id}` erases it."
+        );
+        return CommandError { cause, ..error };
+    }
+    if is_queued {
+        let cause = anyhow!(
+            "{cause:#}\nThe note is still queued, so `qcf sync` sends it. `qcf delete {id}` cancels it."
         );
         return CommandError { cause, ..error };
     }
@@ -130,7 +137,7 @@ mod tests {
     use std::sync::Arc;
 
     use qcf_client::{
-        Client, Core, Network, Outcome, QueueState, Recipient, SendOptions,
+        Client, Core, Network, Outcome, Recipient, SendOptions,
         transport::{Pooling, RelayTransport},
     };
 
