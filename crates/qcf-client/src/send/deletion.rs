@@ -23,6 +23,8 @@ pub struct Deletion {
     pub cancelled_ids: BTreeSet<Digest>,
     /// The outbox entries that it was too late to cancel: they have arrived, or still may.
     pub not_withdrawn_ids: BTreeSet<Digest>,
+    /// The drafts that were queued when this profile was copied or backed up. Its original may have sent them.
+    pub possibly_sent_ids: BTreeSet<Digest>,
 }
 
 impl Profile {
@@ -203,8 +205,15 @@ impl Transaction<'_> {
         let deleted_ids = record_ids.iter().copied().collect();
         let mut deletion = Deletion { deleted_ids, ..Deletion::default() };
         for id in &draft_ids {
-            if matches!(self.get_draft_status(id)?, Some(DraftStatus::Sending(_)))
-                || self.get_queue_state(id)? == Some(QueueState::Waiting)
+            // In a copy, this rejects the note.
+            if self.get_queue_state(id)? == Some(QueueState::Waiting) {
+                ignore_damage(self.claim_queue())?;
+            }
+            let queue_state = self.get_queue_state(id)?;
+            if queue_state == Some(QueueState::Rejected(InputError::ProfileCopied)) {
+                deletion.possibly_sent_ids.insert(*id);
+            } else if matches!(self.get_draft_status(id)?, Some(DraftStatus::Sending(_)))
+                || queue_state == Some(QueueState::Waiting)
             {
                 deletion.cancelled_ids.insert(*id);
             }

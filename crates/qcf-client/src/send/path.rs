@@ -199,16 +199,22 @@ impl PendingReceipt {
         let has_backup = self.has_backup();
         let backup_outcome = outcomes.pop_if(|_| has_backup);
         let is_abandoned = |it: &Outcome| matches!(it, Outcome::Refused(Refusal::BatchAbandoned));
-        let is_incomplete = outcomes.iter().any(is_abandoned) && !outcomes.iter().all(is_abandoned);
+        let is_refused = |it: &Outcome| matches!(it, Outcome::Refused(_));
+        let is_partly_refused = outcomes.iter().any(is_refused) && !outcomes.iter().all(is_refused);
+        // A block takes all records or none, so a saved one shows that the others were accepted.
+        let is_incomplete = is_partly_refused
+            && outcomes.iter().any(|it| is_abandoned(it) || matches!(it, Outcome::Saved(_)));
         let outcome = combine_outcomes(outcomes);
         let (network, key_number) =
             (core.get_network(), sent.and_then(|it| it.find_first_key_number()));
-        // Only the manifest could tell whether the batch had finished before that.
-        let is_key_abandoned = key_number.is_some_and(|it| is_key_abandoned(&network, it));
+        // Only the manifest could tell whether the batch had finished before that. Without an acceptance,
+        // the key can be any.
+        let is_key_abandoned = is_key_abandoned(&network, key_number.unwrap_or(0));
         Collected {
             is_incomplete,
             is_possibly_dropped: matches!(outcome, Outcome::Unresolvable)
-                && (has_deleted_manifest && is_key_abandoned
+                && (is_partly_refused
+                    || has_deleted_manifest && is_key_abandoned
                     || self.can_have_been_dropped(&network, time_ms)),
             outcome,
             accepted: accepted.map(|it| create_pending_receipt(&it, has_backup, self.due_ms)),

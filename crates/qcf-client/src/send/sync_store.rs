@@ -284,7 +284,8 @@ impl Transaction<'_> {
                 if has_one_slot {
                     self.delete::<UndeliveredNote>(&entry_id)?;
                 }
-                self.accept_entry(entry_id, &sent)
+                let accepted_id = self.accept_entry(entry_id, &sent)?;
+                self.mark_abandoned_notes(network).map(|()| accepted_id)
             }
         }
     }

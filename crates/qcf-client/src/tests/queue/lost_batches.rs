@@ -156,3 +156,27 @@ async fn direct_send_under_an_abandoned_key_is_not_called_accepted_after_its_per
         assert_eq!(list_statuses(&user), [expected_status]);
     }
 }
+
+/// journal/bugs/fixed/client/history-303.md
+#[tokio::test(start_paused = true)]
+async fn note_that_has_lost_a_part_is_incomplete_although_its_sync_stored_no_acceptance() {
+    for is_resolved_early in [true, false] {
+        let simulation = create_simulation();
+        let source = User::new(&simulation);
+        queue(&source, &create_draft(&create_long_note()));
+        simulation.set_mixing_behavior(MixingBehavior::RejectUpload(Rejection::NoQuorum));
+        assert!(!run_sync(&source).await.upload.unwrap().is_confirmed);
+        simulation.set_mixing_behavior(MixingBehavior::Honest);
+        simulation.advance_time(2 * SLOT_MS);
+        simulation.lock().finish_batches();
+        if is_resolved_early {
+            assert_eq!(run_sync(&source).await.upload.unwrap().accepted_ids.len(), 1);
+        }
+        simulation.abandon_key();
+        simulation.advance_time(DAY_MS);
+        let upload = run_sync(&source).await.upload.unwrap();
+        assert_eq!((upload.accepted_ids.len(), upload.possibly_lost_ids.len()), (0, 1));
+        source.collect_all_receipts().await.unwrap();
+        assert_eq!(list_statuses(&source), [SendStatus::Incomplete]);
+    }
+}

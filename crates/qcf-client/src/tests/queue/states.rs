@@ -346,6 +346,22 @@ async fn restored_profile_does_not_name_the_mailbox_that_the_original_has_named(
     }
 }
 
+/// journal/bugs/fixed/client/tools-310.md
+#[tokio::test(start_paused = true)]
+async fn deletion_in_a_restored_profile_does_not_call_a_queued_note_cancelled() {
+    let simulation = create_simulation();
+    let (source, draft) = (User::new(&simulation), create_draft("sent"));
+    let path = source.directory.path().join("profile.db");
+    queue(&source, &draft);
+    let backup = fs::read(&path).unwrap();
+    empty_queue(&simulation, &source).await;
+    fs::rename(&path, path.with_extension("old")).unwrap();
+    fs::write(&path, backup).unwrap();
+    let deletion = source.reopen().get_profile().delete(&draft.id).unwrap();
+    assert!(deletion.cancelled_ids.is_empty(), "{deletion:?}");
+    assert_eq!(deletion.possibly_sent_ids, [draft.id].into());
+}
+
 /// Queues a note, cancels it, and overwrites the profile with its state in between. Returns the number of
 /// notes that the next sync sends. `is_snapshot` restores the extended attributes too.
 async fn count_sends_after_restore(is_snapshot: bool) -> usize {

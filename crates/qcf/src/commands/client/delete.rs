@@ -59,6 +59,8 @@ pub fn run(arguments: Arguments) -> CommandResult {
             ": the send is cancelled, and nothing has left this device"
         } else if deletion.not_withdrawn_ids.contains(id) {
             ": it has left this device, so it is too late to withdraw it"
+        } else if deletion.possibly_sent_ids.contains(id) {
+            ": this profile is a copy or a restored backup, and its original may have sent the note"
         } else {
             ""
         };

@@ -26,6 +26,9 @@ pub struct CancellationQuery {
     /// Whether the draft had been deleted before.
     #[serde(default)]
     is_missing: bool,
+    /// Whether the original of this profile may have sent the draft.
+    #[serde(default)]
+    is_possibly_sent: bool,
 }
 
 pub async fn show_progress(app: AppState, Query(IdQuery { id }): Query<IdQuery>) -> PageResult {
@@ -88,6 +91,9 @@ pub async fn delete_draft(
             app.drafts.report_change(id);
             return Ok(redirect_to_draft(&id));
         }
+        Ok(deletion) if !deletion.possibly_sent_ids.is_empty() => {
+            "cancelled?is_possibly_sent=true".to_owned()
+        }
         Ok(deletion) if !deletion.cancelled_ids.is_empty() => "cancelled".to_owned(),
         // The send has been refused since its page was shown.
         Ok(deletion) if !deletion.deleted_ids.is_empty() && form.has_field("is_cancellation") => {
@@ -113,6 +119,9 @@ pub async fn show_cancellation(
             @if query.is_missing {
                 h2 { "Nothing was left to cancel" }
                 p { "This note had been deleted or replaced already. " a href="sent" { "Sent" } " lists what is queued and what has left this device." }
+            } @else if query.is_possibly_sent {
+                h2 { "The note may have been sent" }
+                p { "It is deleted here. But this profile is a copy or a restored backup, and its original may have sent the note." }
             } @else {
                 h2 { "The send is cancelled" }
                 p { "The note is deleted, and has not left this device. " a href="write" { "Write another request" } "." }
