@@ -32,7 +32,8 @@ def sample_server(cluster: Cluster, index: int) -> None:
             memory_bytes = page_count * os.sysconf("SC_PAGE_SIZE")
     status = cluster.get_status(index)
     mixing = status.get("mixing") or {}
-    disk_bytes = measure_size(directory / "data") + measure_size(directory / "keys")
+    cache = directory / "data" / "mixing-audit"
+    disk_bytes = sum(measure_size(directory / name, cache) for name in ("data", "keys"))
     cluster.record.append(
         ServerSample(
             time_s,
@@ -42,6 +43,7 @@ def sample_server(cluster: Cluster, index: int) -> None:
             disk_bytes,
             len(mixing.get("batches", [])),
             sorted({fault["server"] for fault in mixing.get("faults", [])}),
+            measure_size(cache),
         )
     )
 
@@ -55,9 +57,11 @@ def sample_host(cluster: Cluster) -> None:
     cluster.record.append(HostSample(time_s, runnable_count, time.time() - time_s))
 
 
-def measure_size(directory: Path) -> int:
+def measure_size(directory: Path, excluded_directory: Path | None = None) -> int:
     size = 0
     for parent, _, names in os.walk(directory):
+        if Path(parent) == excluded_directory:
+            continue
         for name in names:
             with contextlib.suppress(FileNotFoundError):
                 size += os.stat(os.path.join(parent, name)).st_size

@@ -126,6 +126,8 @@ class ServerSample:
     unfinished_batch_count: int = 0
     # The servers to which it attributes an invalid proof.
     blamed_servers: list[int] = field(default_factory=list)
+    # It is no part of `disk_bytes`.
+    audit_cache_bytes: int = 0
 
 
 @dataclass

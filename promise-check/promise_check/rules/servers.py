@@ -70,6 +70,7 @@ def check_growth(history: History, verdict: Verdict) -> None:
         "memory_bytes": (192 + 16 * len(byzantine_servers)) * MIB + 512 * record_count,
         "disk_bytes": (64 + 8 * len(byzantine_servers)) * MIB
         + 1024 * (record_count + 16 * log_count),
+        "audit_cache_bytes": (2048 + 128) * MIB,
     }
     samples = history.record.select(ServerSample)
     for name, limit in limits.items():

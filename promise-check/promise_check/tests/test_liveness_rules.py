@@ -99,6 +99,13 @@ class LivenessTest(EditedRecordTest):
         self.assert_failure("growth", "memory_bytes of server 1")
         self.assert_failure("growth", "disk_bytes of server 1")
 
+    def test_growth_of_the_audit_cache(self) -> None:
+        self.record.entries.append(Fault(self.kill.time_s, "corrupt", "server", 0))
+        self.list_samples(1)[-1].audit_cache_bytes = 2**31
+        self.assertEqual(self.judge_rule("growth").verdicts["growth"].status, "holds")
+        self.list_samples(1)[-1].audit_cache_bytes += 2**28
+        self.assert_failure("growth", "audit_cache_bytes of server 1")
+
     def test_blocked_honest_server(self) -> None:
         self.record.entries.append(PeerBlock(self.kill.time_s, 0, 1, "blocking a peer"))
         self.assert_failure("blocks", "server 0 blocked an honest one")

@@ -20,7 +20,7 @@ struct Bound {
     per_log: u64,
 }
 
-const BOUNDS: [Bound; 2] = [
+const BOUNDS: [Bound; 3] = [
     // The base covers a state transfer's window and the uncommitted blocks. A Byzantine server may
     // have three of the largest messages queued. A record is in the recent blocks and the index.
     Bound {
@@ -41,6 +41,16 @@ const BOUNDS: [Bound; 2] = [
         per_byzantine_server: 8 * MIB,
         per_new_record: 1024,
         per_log: 16 * 1024,
+    },
+    // A server limits its content to 2 GiB. The rest covers the last block of each of 4,096 files, and
+    // a file that is replaced during a sample.
+    Bound {
+        name: "audit cache",
+        get_bytes: |sample| sample.audit_cache_bytes,
+        base: (2048 + 128) * MIB,
+        per_byzantine_server: 0,
+        per_new_record: 0,
+        per_log: 0,
     },
 ];
 

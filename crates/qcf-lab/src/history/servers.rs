@@ -47,9 +47,12 @@ pub struct SampleEntry {
     /// Read from storage, not from the page cache.
     #[serde(default)]
     pub disk_read_bytes: u64,
-    /// The disk space of a server's data and key directories. `None` for a relay.
+    /// The disk space of a server's data and key directories, without its audit cache. `None` for a relay.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_bytes: Option<u64>,
+    /// `None` for a relay, and in a history whose `disk_bytes` includes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub audit_cache_bytes: Option<u64>,
     /// `None` for a relay, and for a server that did not answer.
     pub status: Option<StatusSample>,
 }

@@ -34,9 +34,18 @@ pub fn remove_directory(path: &Path) -> io::Result<()> {
 
 /// Returns the disk space of the tree at `path`. Files that vanish meanwhile count as empty.
 pub fn measure_disk_bytes(path: &Path) -> u64 {
+    measure_disk_bytes_without(path, None)
+}
+
+/// Like [`measure_disk_bytes`], without the tree at `excluded_path`.
+pub fn measure_disk_bytes_without(path: &Path, excluded_path: Option<&Path>) -> u64 {
+    if Some(path) == excluded_path {
+        return 0;
+    }
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
     let own_bytes = fs::symlink_metadata(path).map_or(0, |metadata| metadata.blocks() * 512);
-    own_bytes + entries.map(|entry| measure_disk_bytes(&entry.path())).sum::<u64>()
+    own_bytes
+        + entries.map(|entry| measure_disk_bytes_without(&entry.path(), excluded_path)).sum::<u64>()
 }
 
 /// Drops every file of the tree at `path` from the page cache. It has no effect on a tmpfs, or on

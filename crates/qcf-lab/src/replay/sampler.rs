@@ -9,13 +9,18 @@ use qcf_server::{State, Status, config::ServerConfig};
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::time::MissedTickBehavior;
 
-use super::{clock::Clock, files::measure_disk_bytes, run_blocking};
+use super::{
+    clock::Clock,
+    files::{measure_disk_bytes, measure_disk_bytes_without},
+    run_blocking,
+};
 use crate::history::{Entry, HistoryWriter, ProcessKind, SampleEntry, StatusSample};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies while a server is not active, and so is the resolution of its recovery time.
 const RECOVERY_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
+const AUDIT_CACHE_DIRECTORY: &str = "mixing-audit";
 
 /// Reads one server's admin endpoint.
 pub struct StatusClient {
@@ -49,10 +54,15 @@ struct MixingFault {
 }
 
 impl ServerProbe<'_> {
-    async fn measure_disk_bytes(self) -> Option<u64> {
+    /// Returns the disk space without the audit cache, and that of the cache.
+    async fn measure_disk_bytes(self) -> (u64, u64) {
         let directories = [self.config.data_directory.clone(), self.config.key_directory.clone()];
-        let measure = move || directories.iter().map(|path| measure_disk_bytes(path)).sum();
-        Some(run_blocking(measure).await)
+        let cache = self.config.data_directory.join(AUDIT_CACHE_DIRECTORY);
+        run_blocking(move || {
+            let others = directories.iter().map(|it| measure_disk_bytes_without(it, Some(&cache)));
+            (others.sum(), measure_disk_bytes(&cache))
+        })
+        .await
     }
 }
 
@@ -90,9 +100,9 @@ pub async fn sample_process(
             interval.reset_after(RECOVERY_SAMPLE_INTERVAL);
             continue;
         };
-        let (disk_bytes, status) = match server {
+        let (disk_sizes, status) = match server {
             Some(probe) => {
-                (probe.measure_disk_bytes().await, probe.status_client.fetch_json().await)
+                (Some(probe.measure_disk_bytes().await), probe.status_client.fetch_json().await)
             }
             None => (None, None),
         };
@@ -113,6 +123,7 @@ pub async fn sample_process(
         let Some((cpu_ms, memory_bytes)) = read_usage(pid) else { continue };
         let (at_us, disk_read_bytes) =
             (clock.get_time_us(), read_disk_read_bytes(pid).unwrap_or(0));
+        let (disk_bytes, audit_cache_bytes) = disk_sizes.unzip();
         let sample = SampleEntry {
             process: kind,
             index,
@@ -122,6 +133,7 @@ pub async fn sample_process(
             memory_bytes,
             disk_read_bytes,
             disk_bytes,
+            audit_cache_bytes,
             status,
         };
         writer.write_entry(&Entry::Sample(sample));

@@ -140,6 +140,7 @@ mod tests {
                 memory_bytes: cpu_ms,
                 disk_read_bytes: cpu_ms,
                 disk_bytes: None,
+                audit_cache_bytes: None,
                 status: Some(StatusSample {
                     is_active,
                     height,

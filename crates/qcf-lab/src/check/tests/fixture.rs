@@ -244,6 +244,7 @@ impl History {
             memory_bytes: 0,
             disk_read_bytes: 0,
             disk_bytes: None,
+            audit_cache_bytes: None,
             status: Some(StatusSample { is_active, ..StatusSample::default() }),
         }));
     }

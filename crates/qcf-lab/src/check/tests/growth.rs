@@ -30,6 +30,25 @@ fn growth_of_an_honest_server_beyond_a_bound_violates_p6() {
 }
 
 #[test]
+fn audit_cache_has_a_bound_of_its_own() {
+    let add_cache = |history: &mut History, cache_mib: u64, disk_mib| {
+        add_growth(history, 1, 0, disk_mib);
+        for entry in &mut history.others {
+            if let Entry::Sample(sample) = entry {
+                sample.audit_cache_bytes = Some(if sample.at_us > 0 { cache_mib << 20 } else { 0 });
+            }
+        }
+    };
+    expect_no_violation(|history| add_cache(history, 2176, 72));
+    expect_violation(Promise::P6, "audit cache of honest server 1 grew by 2177 MiB", |history| {
+        add_cache(history, 2177, 0);
+    });
+    expect_violation(Promise::P6, "disk of honest server 1 grew by 73 MiB", |history| {
+        add_cache(history, 1, 73);
+    });
+}
+
+#[test]
 fn start_of_a_process_is_no_growth() {
     expect_no_violation(|history| {
         history.add_sample(-1, 1, false);
