@@ -274,16 +274,25 @@ def list_missing_messages(
     ]
 
 
+def list_named_requests(command: Command) -> set[str]:
+    """Returns the requests that have a reply mailbox of their own in the output."""
+    return {
+        item["request_id"]
+        for name in ("checks", "mailboxes", "stored_warnings")
+        for item in command.output.get(name, [])
+        if item.get("request_id")
+    }
+
+
 def has_warning(command: Command, period: int, request_id: str | None) -> bool:
     if "stored_warnings" not in command.output:
         return period in command.output.get("missed_periods", [])
+    # The random mailbox names no request, and holds the replies to those without a mailbox of their own.
+    is_random = request_id is not None and request_id not in list_named_requests(
+        command
+    )
     return any(
-        # The random mailbox names no request, and holds only replies.
-        (
-            request_id is not None
-            if warning.get("is_random")
-            else warning["request_id"] == request_id
-        )
+        (is_random if warning.get("is_random") else warning["request_id"] == request_id)
         and warning["first_period"] <= period <= warning["last_period"]
         for warning in command.output["stored_warnings"]
     )

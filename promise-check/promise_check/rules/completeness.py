@@ -7,6 +7,7 @@ from ..history import (
     History,
     SavedRecord,
     list_missing_messages,
+    list_named_requests,
 )
 from ..period_files import format_log
 from ..record import Command, Disk
@@ -43,15 +44,23 @@ def check_prefixes(history: History, verdict: Verdict) -> None:
                 fetch.end_s,
                 f"{fetch.describe()} ends at {end}, past the end of log {log}",
             )
-        lacks_keys = fetch.output.get("key_status") in ("expired", "revoked")
-        if fetch.output.get("untried_record_count") or lacks_keys:
+        key_status = fetch.output.get("key_status")
+        if fetch.output.get("untried_record_count"):
             continue
-        expected = [
-            message
-            for message in history.expected_messages[fetch.profile]
-            if message.record.position
-            < ends.get((message.request_id, message.record.log), 0)
-        ]
+        # In an unregistered profile, a range that names no request is of the random mailbox.
+        has_random_mailbox = key_status is None and any(
+            check.get("is_random") for check in fetch.output.get("checks", [])
+        )
+        expected, named_ids = [], list_named_requests(fetch)
+        for message in history.expected_messages[fetch.profile]:
+            request_id, record = message.request_id, message.record
+            if has_random_mailbox and request_id not in named_ids:
+                request_id = None
+            # Such a device tries no record of its own mailbox, and calls that unfinished.
+            if request_id is None and key_status in ("expired", "revoked"):
+                continue
+            if record.position < ends.get((request_id, record.log), 0):
+                expected.append(message)
         missing = list_missing_messages(inbox, expected, [fetch, inbox])
         verdict.expect(
             not missing,

@@ -35,7 +35,8 @@ def revoke_phones(context: Context, name_prefix: str) -> None:
 
 
 def revoke_phone(context: Context, name: str, is_waiting: bool = True) -> None:
-    """Without `is_waiting`, the revocation waits for no earlier batch."""
+    """Without `is_waiting`, the revocation waits for no earlier batch, and a late receipt stops nothing."""
+    require_send = require_success if is_waiting else require_acceptance
     kill_after_s = context.random.uniform(0.01, MAX_KILL_DELAY_S)
     phone, laptop, desk, source = (
         context.create_client(f"{name}-{role}")
@@ -44,7 +45,7 @@ def revoke_phone(context: Context, name: str, is_waiting: bool = True) -> None:
     address, colleague = phone.address, context.workload.registered_readers[0]
     for device in (phone, desk):
         require_success(device.register(address))
-    require_acceptance(source.send(address, is_waiting=is_waiting))
+    require_send(source.send(address, is_waiting=is_waiting))
     phone.send(colleague.address, is_named=True, is_waiting=is_waiting)
     phone.fetch()
 
@@ -53,7 +54,7 @@ def revoke_phone(context: Context, name: str, is_waiting: bool = True) -> None:
     concurrent.spawn(partial(source.send, address))
     if laptop.register(address, kill_after_s, is_revoking=True).is_killed:
         require_success(laptop.register(address, is_revoking=True))
-    require_acceptance(source.send(address))
+    require_send(source.send(address))
     concurrent.join()
 
     # The phone has not fetched since, so only the terms of its send stop it.

@@ -101,3 +101,5 @@ class ExcuseTest(EditedRecordTest):
         fetch = replace(self.list_commands("fetch")[0], output=output)
         self.assertTrue(has_warning(fetch, 0, ABSENT_ID))
         self.assertFalse(has_warning(fetch, 0, None))
+        fetch.output["checks"] = [{"request_id": ABSENT_ID}]
+        self.assertFalse(has_warning(fetch, 0, ABSENT_ID))

@@ -53,6 +53,22 @@ class SyncTest(EditedRecordTest):
             self.judge_rule("deferrals").verdicts["deferrals"].status, "holds"
         )
 
+    def test_reply_that_a_sync_skips_in_the_random_mailbox(self) -> None:
+        self.assertEqual(self.judge_rule("prefix").verdicts["prefix"].status, "holds")
+        sync = next(
+            x for x in self.list_commands("sync", "source") if x.output["messages"]
+        )
+        reply_id = sync.output["messages"][0]["id"]
+        self.remove_messages(sync.profile, lambda message: message["id"] == reply_id)
+        self.assert_failure("prefix", f"{sync.describe()} covers, but did not deliver")
+
+    def test_reply_that_a_revoked_device_skips(self) -> None:
+        for command in self.list_commands("fetch") + self.list_commands("sync"):
+            if command.output["key_status"] == "valid":
+                command.output["key_status"] = "revoked"
+                self.remove_messages(command.profile, lambda x: x["kind"] == "reply")
+        self.assert_failure("prefix", "covers, but did not deliver")
+
     def test_long_deferral(self) -> None:
         self.add_load()
         self.defer_sync(self.find_command("sync"), 600_000)
