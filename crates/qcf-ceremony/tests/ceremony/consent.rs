@@ -1,11 +1,14 @@
 //! Which reshare a server would hand over to, and when it erases the others.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use qcf_ceremony::*;
 use qcf_protocol::{Config, Network, Roster};
 
-use crate::{fixture::*, reshare::run_reshare};
+use crate::{
+    fixture::*,
+    reshare::{get_terms, run_reshare},
+};
 
 fn propose_approved_reshare(network: &Network, servers: &[Server]) -> ChangeFile {
     let mut file = propose_roster(network, servers).unwrap();
@@ -35,6 +38,37 @@ fn the_latest_reshare_is_pending_unless_the_operator_has_abandoned_it() {
     server.keys.set_abandoned(&digest, false).unwrap();
     assert_eq!(load_pending_roster(server, config).as_ref(), Some(&second));
     assert_eq!(load_pending_roster(server, &Config { epoch: 1, ..config.clone() }), None);
+}
+
+/// The wait can only miss a fault: a call that takes the lock never returns during it.
+#[test]
+fn consent_and_keys_change_only_with_the_lock_of_the_key_directory() {
+    let servers = create_servers(4);
+    let network = run_founding(&servers);
+    let (file, config) = (propose_approved_reshare(&network, &servers), network.get_config());
+    let roster = run_reshare(&network, &file, &servers[1..]);
+    let (server, terms) = (&servers[0], &get_terms(&file));
+    let keys = &server.keys.load_roster_keys(&config.roster).unwrap().unwrap();
+    let (directory, public_key) = (&server.keys, &keys.signing_key.get_public_key());
+    let calls: [&(dyn Fn() -> Result<(), Error> + Sync); 7] = [
+        &|| directory.save_roster_keys(terms, &roster, keys),
+        &|| directory.save_attempt_keys(terms, &roster, keys),
+        &|| directory.load_or_create_signing_key(terms, roster.version).map(drop),
+        &|| directory.find_signing_key(public_key).map(drop),
+        &|| directory.erase_retired_keys(&config.roster),
+        &|| directory.erase_mixing_shares(|_| true),
+        &|| directory.save_transitions(&network),
+    ];
+    let files = server.list_key_files();
+    thread::scope(|scope| {
+        let lock = fs::File::open(server.get_path("keys")).unwrap();
+        lock.lock().unwrap();
+        let threads = calls.map(|call| scope.spawn(move || call().unwrap()));
+        thread::sleep(Duration::from_secs(2));
+        assert_eq!(threads.map(|thread| thread.is_finished()), [false; 7]);
+        assert_eq!(server.list_key_files(), files);
+    });
+    assert_eq!(load_pending_roster(server, config), Some(roster));
 }
 
 #[test]

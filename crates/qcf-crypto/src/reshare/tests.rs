@@ -1,12 +1,10 @@
-use std::time::Instant;
-
 use group::CurveAffine;
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{multiples::Multiples, *};
 use crate::threshold::MasterShare;
 
-/// The old sharing has a threshold of 3.
+/// The old sharing has a threshold of 3, unless a test replaces its coefficients.
 struct Fixture {
     reshare: Reshare,
     old_coefficients: Vec<Scalar>,
@@ -43,6 +41,12 @@ impl Fixture {
     fn get_old_polynomial(&self) -> PublicPolynomial {
         PublicPolynomial(self.old_coefficients.iter().map(|it| commit_scalar(it).into()).collect())
     }
+}
+
+/// Each of `shares` has its share index.
+fn interpolate_secret(shares: &[(u32, Scalar)]) -> Scalar {
+    let weights = compute_lagrange_coefficients(shares.iter().map(|(index, _)| *index));
+    shares.iter().zip(weights).map(|((_, share), weight)| share * weight).sum()
 }
 
 #[test]
@@ -95,12 +99,38 @@ fn only_a_threshold_of_shares_of_one_sharing_yields_the_secret() {
             let (old, new) = (list_shares(1, &old), list_shares(2, &new));
             let expected = (new.is_empty() && old.len() >= old_coefficients.len())
                 || (old.is_empty() && new.len() >= reshare.threshold.into());
-            let shares = [old, new].concat();
-            let weights = compute_lagrange_coefficients(shares.iter().map(|(index, _)| *index));
-            let secret: Scalar = shares.iter().zip(weights).map(|(it, weight)| it.1 * weight).sum();
+            let secret = interpolate_secret(&[old, new].concat());
             assert_eq!(secret == old_coefficients[0], expected, "selection {selection}");
         }
     }
+}
+
+/// Servers 0 to 12 are seized and replaced, so the other 27 deal.
+#[test]
+fn replacing_13_of_40_keeps_the_master_key_and_makes_old_shares_useless() {
+    let mut fixture = Fixture::new(40, false);
+    fixture.old_coefficients = (0..27).map(|_| Scalar::random(&mut fixture.rng)).collect();
+    let dealings = Vec::from_iter((13..40).map(|dealer| (dealer, fixture.create_dealing(dealer))));
+    let dealings = Vec::from_iter(dealings.iter().map(|(dealer, dealing)| (*dealer, dealing)));
+    let Fixture { reshare, old_coefficients, signing_keys, .. } = &fixture;
+    let open_share = |(member, key): (u16, _)| {
+        let share = reshare.open_share(member, key, &dealings).unwrap();
+        (u32::from(member), decode_scalar(&share).unwrap())
+    };
+    let get_old_share =
+        |server| (u32::from(server), evaluate_polynomial(old_coefficients, to_point(server)));
+    let new = Vec::from_iter((0..).zip(signing_keys).map(open_share));
+    let old = Vec::from_iter((0..40).map(get_old_share));
+    let derives_secret = |shares: &[_]| interpolate_secret(shares) == old_coefficients[0];
+
+    assert!(derives_secret(&old[..27]) && derives_secret(&new[..27]) && derives_secret(&new[13..]));
+    for old_count in 0..=13 {
+        for new_count in [26, 26.min(27 - old_count)] {
+            let shares = [&old[..old_count], &new[13..13 + new_count]].concat();
+            assert!(!derives_secret(&shares), "{old_count} old, {new_count} new");
+        }
+    }
+    assert!(old.iter().all(|old| new.iter().all(|new| old.1 != new.1)));
 }
 
 #[test]
@@ -183,20 +213,4 @@ fn a_table_gives_the_same_products() {
     for scalar in [Scalar::ZERO, Scalar::ONE, -Scalar::ONE, Scalar::random(&mut rng)] {
         assert_eq!(table.multiply(&scalar), multiply_secret(&point, &scalar));
     }
-}
-
-#[test]
-#[ignore = "it prints the costs for docs/operators/reshare.md"]
-fn print_costs_for_40_members() {
-    let mut fixture = Fixture::new(40, true);
-    let start = Instant::now();
-    let dealing = fixture.create_dealing(0);
-    let (dealt, verifier) = (start.elapsed(), fixture.create_verifier());
-    let prepared = start.elapsed();
-    verifier.verify_proof(0, &dealing).unwrap();
-    let (size, verification) = (fixture.reshare.get_dealing_size(), start.elapsed() - prepared);
-    println!(
-        "{size} bytes; deal {dealt:?}; tables {:?}; verify {verification:?}",
-        prepared - dealt
-    );
 }

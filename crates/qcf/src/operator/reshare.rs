@@ -146,9 +146,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_reported_roster_counts_only_with_the_statements_of_more_than_f_members() {
-        let test = TestNetwork::new(7, 1, 1);
+    fn create_change(test: &TestNetwork) -> Change {
         let Config { roster, parameters, .. } = test.network.get_config().clone();
         let proposal = Proposal {
             network_id: *test.network.get_id(),
@@ -158,7 +156,29 @@ mod tests {
             parameters,
             descriptors: Some(roster.members.iter().map(|it| it.descriptor.clone()).collect()),
         };
-        let mut change = Change::create_approved(proposal, []);
+        Change::create_approved(proposal, [])
+    }
+
+    #[test]
+    fn a_reshare_that_lacks_more_than_f_dealings_names_their_servers() {
+        let test = TestNetwork::new(7, 1, 1);
+        let (change, roster) = (create_change(&test), &test.network.get_config().roster);
+        let report = ReshareReport {
+            proposal_digest: change.proposal.compute_digest(),
+            expiry_ms: 1,
+            has_proofs: true,
+            stage: ReshareStage::Dealing((3..7).collect()),
+        };
+        let [a, b, c] = [0, 1, 2].map(|index| &roster.members[index].descriptor.name);
+        let expected = format!("4 dealings, and 5 are needed; none from {a} (0), {b} (1), {c} (2)");
+        let text = describe_report(Some(&report), &change, roster);
+        assert!(text.ends_with(&expected), "{text}");
+    }
+
+    #[test]
+    fn a_reported_roster_counts_only_with_the_statements_of_more_than_f_members() {
+        let test = TestNetwork::new(7, 1, 1);
+        let (mut change, roster) = (create_change(&test), test.network.get_config().roster.clone());
         change.add_handover(roster.clone(), []);
         for (signer_count, expected) in [(2, false), (3, true)] {
             change.add_readiness(0, &test.servers[..signer_count]);
