@@ -23,12 +23,15 @@ fn the_roster_is_replaced_grown_and_shrunk_with_new_keys_and_the_same_master_key
         cluster.get_send_terms().await;
         for members in [vec![4, 1, 2, 3], vec![1, 2, 3, 4, 5, 6, 7], vec![7, 6, 5, 4, 3]] {
             let old = cluster.network.get_config().roster.clone();
+            cluster.wait_for_members().await;
+            let old_shares = list_shares(cluster);
             cluster.start_sends(1).await;
             cluster.wait_for_acceptances(5000).await;
             start_reshare(cluster, members).await;
             let duration_ms = wait_for_handover(cluster).await;
             assert!(duration_ms < 15_000, "the change took {duration_ms} ms");
             check_shares(cluster).await;
+            assert!(list_shares(cluster).iter().all(|share| !old_shares.contains(share)));
             let mut members = cluster.network.get_config().roster.members.iter();
             assert!(
                 members.all(|new| old.members.iter().all(|it| it.signing_key != new.signing_key))
@@ -188,6 +191,29 @@ fn a_reshare_repairs_f_lost_shares() {
     });
 }
 
+/// The same proposal then succeeds once one of the three has its keys again.
+#[test]
+fn no_reshare_repairs_more_than_f_lost_shares() {
+    Setup::for_mixing(7).run(async |cluster| {
+        cluster.get_send_terms().await;
+        let set_keys_lost = async |cluster: &mut Cluster, server: usize, is_lost: bool| {
+            cluster.crash_server(server).await;
+            cluster.servers[server].disk.keys.lock().first_version = is_lost.into();
+            cluster.start_server(server).await;
+        };
+        for server in 0..3 {
+            set_keys_lost(cluster, server, true).await;
+        }
+        start_reshare(cluster, (0..7).collect()).await;
+        cluster.run_for(CHANGE_TIMEOUT_MS).await;
+        assert_eq!(cluster.network.get_config().epoch, 0);
+        assert!(cluster.servers.iter().all(|it| it.disk.keys.lock().reshared_keys.is_empty()));
+        set_keys_lost(cluster, 2, false).await;
+        wait_for_handover(cluster).await;
+        check_shares(cluster).await;
+    });
+}
+
 #[test]
 fn a_reshare_survives_a_power_loss_everywhere_at_every_stage() {
     let stages: [fn(Option<ReshareStage>) -> bool; 4] = [
@@ -339,10 +365,20 @@ fn find_stage(cluster: &Cluster) -> Option<ReshareStage> {
     Some(cluster.get_replica(3)?.get_tip()?.create_reshare_report()?.stage)
 }
 
+/// Returns the share of each member of the latest roster.
+fn list_shares(cluster: &Cluster) -> Vec<[u8; 32]> {
+    let get_share = |server| {
+        let tip = cluster.get_replica(server).unwrap().get_tip().unwrap();
+        *tip.membership.as_ref().unwrap().1.share
+    };
+    cluster.list_members().into_iter().map(get_share).collect()
+}
+
 /// Checks that every honest member votes, and that their shares yield a key of the founding master key.
 async fn check_shares(cluster: &mut Cluster) {
     cluster.wait_for_members().await;
     let (roster, identities) = (&cluster.network.get_config().roster, [b"identity"]);
+    assert_eq!(roster.polynomial.len(), roster.get_quorum());
     let polynomial = PublicPolynomial::decode(&roster.polynomial).unwrap();
     let verifier = ShareVerifier::new(polynomial, &identities, &mut cluster.rng);
     let shares = cluster.list_honest_members().into_iter().map(|server| {
