@@ -334,7 +334,6 @@ fn a_retry_replaces_a_reshare_whose_new_server_never_runs() {
 }
 
 #[test]
-#[ignore = "takes minutes of CPU time"]
 fn thirteen_of_forty_are_replaced_beside_thirteen_liars() {
     Setup { spare_count: 13, ..Setup::for_mixing(40) }.run(async |cluster| {
         cluster.get_send_terms().await;
