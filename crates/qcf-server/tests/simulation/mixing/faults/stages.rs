@@ -30,7 +30,6 @@ fn a_batch_finishes_without_f_servers_from_any_stage_on() {
 
 /// It has 16 stages.
 #[test]
-#[ignore = "each seed takes a minute"]
 fn a_batch_finishes_without_thirteen_of_forty_servers_from_any_stage_on() {
     run_listed_seeds(list_seeds(0..64), |seed| run_seed(seed, 40));
 }
