@@ -5,6 +5,7 @@
 //! Only tests may depend on this crate: it installs a global allocator.
 #![cfg(feature = "simulation")]
 
+pub mod block_fuzzer;
 pub mod byzantine;
 mod client_runtime;
 pub mod clients;

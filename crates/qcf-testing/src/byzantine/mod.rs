@@ -36,7 +36,7 @@ pub use self::{
     selective_gossip::SelectiveGossip,
     voter::{Equivocation, WithheldVotes},
 };
-use crate::{cluster::Cluster, network::Message};
+use crate::{block_fuzzer::Sample, cluster::Cluster, network::Message};
 
 pub trait Attack {
     /// Called in each step of the simulation while `server` runs.
@@ -56,7 +56,9 @@ pub trait Attack {
 #[derive(Default)]
 pub struct ServerHooks {
     /// The state on which the server last built a block.
-    proposal_parent: Mutex<Option<Arc<Ledger>>>,
+    pub(crate) proposal_parent: Mutex<Option<Arc<Ledger>>>,
+    /// Unless it is `None`, it gets each transaction that the server has tried to propose.
+    pub(crate) samples: Mutex<Option<Vec<Sample>>>,
     mixing_fault: Mutex<Option<MixingFault>>,
     pub withheld_steps: Mutex<Option<StepFilter>>,
     omitted_envelopes: Mutex<Option<OmittedEnvelopes>>,
@@ -74,7 +76,15 @@ pub struct OmittedEnvelopes {
 }
 
 impl Hooks for ServerHooks {
-    fn admits_transaction(&self, _network: &Network, transaction: &Transaction) -> bool {
+    fn admits_transaction(&self, network: &Network, transaction: &Transaction) -> bool {
+        if let Some(samples) = &mut *self.samples.lock() {
+            let parent = self.proposal_parent.lock().clone().expect("the server builds a block");
+            samples.push(Sample {
+                network: network.clone(),
+                parent,
+                transaction: transaction.clone(),
+            });
+        }
         self.omitted_envelopes.lock().is_none() || transaction.list_envelopes().is_empty()
     }
 
