@@ -301,3 +301,17 @@ fn any_earlier_list_and_its_suffix_give_the_list_of_a_header_and_no_altered_suff
     assert!(empty.join_suffix(&empty.create_suffix(0), &create_header(&test, &list)).is_err());
     assert!(empty.join_suffix(&list.create_suffix(0), &create_header(&test, &empty)).is_err());
 }
+
+/// journal/bugs/fixed/server/scope-1.md
+#[test]
+fn default_scope_has_no_second_encoding() {
+    let decode = |prefix: &[u8], roster_version: u32| {
+        // The device key, the time, the signature and the signers.
+        let bytes = [prefix, &roster_version.to_le_bytes(), &[0; 32 + 4 + 48 + 16]].concat();
+        borsh::from_slice::<OwnershipCertificate>(&bytes).is_ok()
+    };
+    let [default_scope, revoking_scope] = [0, 1].map(|flags| [255, 255, 255, 255, 0, flags]);
+    assert!(decode(&[], 0) && decode(&revoking_scope, 0));
+    // The second would be encoded without its prefix, and its version then read as one.
+    assert!(!decode(&default_scope, 0) && !decode(&default_scope, u32::MAX));
+}

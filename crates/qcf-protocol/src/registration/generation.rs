@@ -117,7 +117,11 @@ impl ClaimScope {
         reader: &mut impl Read,
     ) -> io::Result<(Self, T)> {
         match read_value(reader)? {
-            SCOPE_MARKER => read_value(reader),
+            SCOPE_MARKER => match read_value::<(Self, T)>(reader)? {
+                // Its own encoding would lack the marker, and might then start with one.
+                (scope, _) if scope == Self::default() => Err(io::ErrorKind::InvalidData.into()),
+                prefixed => Ok(prefixed),
+            },
             start => Ok((Self::default(), read_value(&mut start.chain(reader))?)),
         }
     }
