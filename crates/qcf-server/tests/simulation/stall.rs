@@ -63,7 +63,7 @@ fn send_beside_starved_server(cpu_slowdown: u32) -> (u64, usize) {
             cluster.run_for(100).await;
         }
         let [starved_lag_ms, lag_ms] = [0, 1].map(|it| cluster.get_status(it).loop_lag_ms);
-        assert!(starved_lag_ms > 1.0 && lag_ms < 0.1, "lags of {starved_lag_ms} and {lag_ms} ms");
+        assert!(starved_lag_ms > 2.0 && lag_ms < 0.1, "lags of {starved_lag_ms} and {lag_ms} ms");
         let waiting_count = cluster.sends.iter().filter(|send| send.batches.is_none()).count();
         (cluster.get_height() - start_height, waiting_count)
     })

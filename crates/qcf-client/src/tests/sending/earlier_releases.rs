@@ -47,6 +47,8 @@ async fn network_before_its_upgrade_refuses_at_once_and_the_draft_leaves_after_i
         "{outcome:?}"
     );
     assert!(start.elapsed() <= COMMIT_TIME, "{:?}", start.elapsed());
+    // Its one request for a fresh checkpoint is hedged to two servers.
+    assert_eq!(simulation.take_calls().len(), 2);
     assert_eq!(source.get_profile().list_drafts().unwrap(), std::slice::from_ref(&draft));
 
     simulation.change_parameters(|it| *it = it.clone().with_server_mixing(it.get_slot_settings()));

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use qcf_consensus::{BLOCK_DURATION, Channel, Inbound};
-use qcf_crypto::{ed25519::PublicKey, work::Work};
+use qcf_crypto::{ed25519::PublicKey, meter, work::Work};
 use qcf_protocol::{
     Address, Block, Body, CompactTransition, Parameters, RecordGroup, ServerIndex, Submission,
     constants::MAX_GROUP_RECORD_COUNT, pass::get_block_quota,
@@ -13,7 +13,7 @@ use qcf_protocol::{
 use super::Harness;
 use crate::replica::{
     WorkClass,
-    consensus::{assembler::LOOKAHEAD_VIEW_COUNT, voter::PROOF_CHECK_SIZE},
+    consensus::{assembler::LOOKAHEAD_VIEW_COUNT, candidate::Candidate, voter::PROOF_CHECK_SIZE},
     peers::{
         admission::{Admission, Item},
         costs,
@@ -215,12 +215,18 @@ fn invalid_work_ends_the_verification_and_the_gossip_of_its_sender_but_not_its_v
     Harness::run(Fixture::new(4), async |harness| {
         let mut submissions = harness.fixture.create_submissions(100);
         submissions[2].work = Some(INVALID_WORK);
+        // Refusing this work costs only the digest under which every verdict is cached.
+        let (mut invalid, network) =
+            (Candidate::new(submissions[2].clone()), &harness.fixture.epoch.network);
+        let (_, digest_cost) =
+            meter::measure(|| invalid.verify_proof(network, &Default::default()));
         let cost = harness.receive_message(1, Channel::Pending, encode_records(submissions)).await;
         // The work class's other worker verifies one job meanwhile, or two if its first ends sooner.
         let expected_count = harness.replica.pending.mempool.count_records();
         assert!([2 + PROOF_CHECK_SIZE, 2 + 2 * PROOF_CHECK_SIZE].contains(&expected_count));
-        let work_cost = Work::VERIFICATION_COST * expected_count as u32;
-        assert!((work_cost..work_cost + ADMISSION_COST).contains(&cost.on_workers), "{cost:?}");
+        let expected_cost =
+            (Work::VERIFICATION_COST + digest_cost) * expected_count as u32 + digest_cost;
+        assert_eq!(cost.on_workers.as_micros(), expected_cost.as_micros());
         let change = encode_costly_change(&harness.fixture);
         assert_eq!(
             harness.receive_message(1, Channel::Pending, change).await.get_total(),
@@ -279,8 +285,7 @@ fn work_that_a_client_repeats_or_that_a_peer_has_gossiped_is_verified_once() {
         harness.receive_message(1, Channel::Pending, encode_message(&message)).await;
         let is_verified = |submission: &Submission| {
             let submit = harness.replica.handle.submit_record(submission.clone());
-            let (result, cost) =
-                qcf_crypto::meter::measure(|| futures::FutureExt::now_or_never(submit));
+            let (result, cost) = meter::measure(|| futures::FutureExt::now_or_never(submit));
             (result.map(|it| it.map(drop)), cost >= Work::VERIFICATION_COST)
         };
         let results = [0, 1, 1].map(|index| is_verified(&submissions[index]));

@@ -82,6 +82,19 @@ fn each_kind_of_message_costs_at_most_what_the_documentation_lists() {
     });
 }
 
+/// The row of this response has the far higher cost of addresses, which would hide a rise of this one.
+#[test]
+fn a_response_with_the_most_transactions_costs_at_most_2_ms() {
+    Harness::run(Fixture::new(SERVER_COUNT), async |harness| {
+        let indexes = (0..MAX_BLOCK_TRANSACTION_COUNT as u32).collect();
+        let id = harness.send_query(1, Query::Payloads { digest: Digest([1; 32]), indexes });
+        let body = Body { transactions: create_largest_transactions(), ..Body::default() };
+        let response = RecoveryMessage::Response(id, Some(QueryResponse::Payloads(Box::new(body))));
+        let cost = harness.receive_message(1, Channel::Recovery, encode_message(&response)).await;
+        assert!(is_tight_bound("2", cost.on_loop) && cost.on_workers.is_zero(), "{cost:?}");
+    });
+}
+
 /// An expected failure: see journal/bugs/open/server/decode-1.md.
 #[test]
 #[should_panic(expected = "the event loop has decoded addresses")]

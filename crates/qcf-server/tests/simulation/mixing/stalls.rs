@@ -183,12 +183,21 @@ fn a_forged_list_of_stripes_makes_no_attester_download_another_blob_from_an_hone
     });
 }
 
-/// A decryption takes over 1 s at this round trip.
 #[test]
 fn batches_of_consecutive_short_slots_build_no_backlog() {
+    check_backlog(50);
+}
+
+/// A decryption takes longer than a slot at this round trip.
+#[test]
+fn decrypting_ahead_prevents_a_backlog_on_slow_links() {
+    check_backlog(100);
+}
+
+fn check_backlog(delay_ms: u64) {
     Setup::for_mixing(4).run(async |cluster| {
         cluster.get_send_terms().await;
-        cluster.peers.lock().conditions.delay_ms = 48..=50;
+        cluster.peers.lock().conditions.delay_ms = delay_ms - 2..=delay_ms;
         start_batches(cluster, 30).await;
         let mut max_count = 0;
         while let batches = cluster.get_mixing_state().batches

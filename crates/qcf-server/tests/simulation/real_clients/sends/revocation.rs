@@ -544,6 +544,9 @@ fn a_note_that_was_queued_before_a_revocation_reaches_only_the_owner() {
         let message = fetch_last_message(cluster, &laptop).await;
         assert_eq!(message.note, "queued");
         let (log, start) = (message.log, message.position);
+        cluster.run_client(TIMEOUT_MS, source.collect_all_receipts()).await.unwrap();
+        let SendStatus::Saved(proof) = get_only_entry(&source).status else { panic!("no receipt") };
+        assert_eq!((proof.log, proof.position), (log, start));
         let page = PageRequest { log, length: start + 1, start, end: start + 1 };
         let record = cluster.get_replica(0).unwrap().read_page(&page).unwrap().records[0];
         let key = phone.get_profile().export_identity_key(log.period).unwrap().unwrap();
