@@ -200,6 +200,7 @@ The current figures are in [docs/performance.md](../docs/performance.md).
 | [promises-0.4](measurements/promises-0.4.md) | The promises of 0.4, compared with those of 0.3, and their check on 40 servers |
 | [rank-1-limits](measurements/rank-1-limits.md) | Why eight stated limits of privacy stay |
 | [release](measurements/release.md) | What release 0.2 was run on |
+| [restored-tests](measurements/restored-tests.md) | What became of each weakened, ignored or deleted test |
 | [review-revocation-and-desks](measurements/review-revocation-and-desks.md) | A model's review of revocation and of listings within a period |
 | [storm](measurements/storm.md) | Following the storm's bottleneck |
 | [sync-review](measurements/sync-review.md) | A review of the queue, the shape of a sync, deferred syncs and unlocked reads |

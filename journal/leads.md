@@ -45,7 +45,6 @@ A model-run test of the command line, the page and the bindings saw these. None 
 
 | Lead | What is known |
 |---|---|
-| The executor on content whose signatures are unchecked | [core-201](bugs/fixed/server/core-201.md) was such a panic. A second reading found no other, and no fuzz target runs the executor |
 | A joining server repeats its dealings at each height, which may fill a slow link | By reading |
 | With 2 Mbit/s in both directions and a round trip of 80 ms, 3 of 17 slices were appended after 260 s | Seen once |
 | A relay's pings may measure a sync's work window; a relay may swallow only uploads; a liar may claim a manifest's end one part off | By reading |

@@ -46,7 +46,7 @@ impl FieldEdit {
     ) -> Option<T> {
         let (bytes, integers) = (borsh::to_vec(value).unwrap(), list_integer_fields(value));
         let field = integers[field_index % integers.len()].clone();
-        let old = bytes[field.clone()].iter().rfold(0, |sum, byte| sum << 8 | u64::from(*byte));
+        let old = bytes[field.clone()].iter().rfold(0, |sum, byte| (sum << 8) | u64::from(*byte));
         // The fields that follow it directly are kept `copy_count` times.
         let (new, copy_count) = match self {
             Self::Set { exponent, addend } => {
