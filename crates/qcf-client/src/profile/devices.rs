@@ -170,6 +170,7 @@ impl Completeness {
     pub fn has_all_devices(&self) -> bool {
         let holds_notices = |mailbox| matches!(mailbox, Mailbox::Own | Mailbox::NoticeArchive);
         self.untried_record_count == 0
+            && self.mailboxes.iter().any(|status| status.mailbox == Mailbox::Own)
             && !self.key_status.is_some_and(KeyStatus::needs_registration)
             && !self.warnings.iter().any(|warning| holds_notices(warning.mailbox))
             && self.mailboxes.iter().all(|status| {

@@ -250,7 +250,7 @@ impl Client {
                     PipelineEvent::Summarized(summary) => {
                         let session = pipeline.take_stored_sessions().pop();
                         let session = session.expect("the summary of a fetch follows its session");
-                        return Ok::<_, Error>((session, summary));
+                        return Ok::<_, Error>((session, *summary));
                     }
                 }
             }

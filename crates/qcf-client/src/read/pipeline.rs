@@ -38,7 +38,7 @@ pub(super) enum Consumer {
 pub(super) enum PipelineEvent {
     /// This many more records have been tried.
     Decrypted(u64),
-    Summarized(Summary),
+    Summarized(Box<Summary>),
 }
 
 pub(super) struct Pipeline<'a> {
@@ -113,7 +113,7 @@ impl<'a> Pipeline<'a> {
                 }
                 Some((changes, result)) = OptionFuture::from(self.commit.as_mut()) => {
                     if let Some(summary) = self.finish_commit(changes, result)? {
-                        return Ok(PipelineEvent::Summarized(summary));
+                        return Ok(PipelineEvent::Summarized(Box::new(summary)));
                     }
                 }
                 Some(()) = OptionFuture::from(commit_time.map(sleep_until)) => {}

@@ -226,7 +226,7 @@ impl Client {
             let PipelineEvent::Summarized(summary) = pipeline.wait_for_event().await? else {
                 continue;
             };
-            let Summary { messages, completeness, .. } = summary;
+            let Summary { messages, completeness, .. } = *summary;
             if let Some(listing) = listing.as_ref().filter(|_| !messages.is_empty()) {
                 listing.record_return(&messages);
                 (watch.on_event)(WatchEvent::Messages(messages));

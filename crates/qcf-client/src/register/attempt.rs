@@ -16,7 +16,7 @@ use qcf_protocol::{
 };
 use zeroize::ZeroizeOnDrop;
 
-use super::{Code, notice::PendingNotice, revocation::is_pending};
+use super::{Code, notice::PendingNotice};
 use crate::{
     Client, Profile, ProfileError,
     core::FreshCheckpoint,
@@ -238,7 +238,7 @@ impl Attempt {
         let is_usable = move |stored: &Self| {
             stored.is_resumable(&fresh)
                 && revocations.is_claim_current(fresh.get_network(), &stored.claim)
-                && (is_pending(&stored.claim, fresh.get_network(), &revocations)
+                && (revocations.is_revocation_pending(fresh.get_network(), &stored.claim)
                     || !claim.scope.is_revoking
                     || stored.claim.address != claim.address)
         };

@@ -69,12 +69,6 @@ pub(super) fn set_scope(
     claim.time_s = claim.time_s.max(generation.map_or(0, |it| it.time_s));
 }
 
-/// Returns whether `claim` revokes, and no block of `revocations` has taken it.
-pub(super) fn is_pending(claim: &Claim, network: &Network, revocations: &RevocationList) -> bool {
-    claim.scope.is_revoking
-        && revocations.get_generation(network, &claim.address) != claim.get_key_generation()
-}
-
 /// Checks that the servers still take `claim` under `revocations`.
 fn check_generation(
     claim: &Claim,
@@ -95,7 +89,9 @@ pub(super) fn list_history(
     revocations: &RevocationList,
 ) -> Vec<Generation> {
     let mut history = revocations.list_history(network, &claim.address);
-    history.extend(claim.get_key_generation().filter(|_| is_pending(claim, network, revocations)));
+    history.extend(
+        claim.get_key_generation().filter(|_| revocations.is_revocation_pending(network, claim)),
+    );
     history
 }
 
@@ -124,7 +120,7 @@ impl Session<'_> {
         });
         let mut list = self.state.borrow().revocations.clone();
         // A repeat follows a higher price, of a longer list or of an epoch that soon ends this session.
-        while is_pending(claim, network, &list) {
+        while list.is_revocation_pending(network, claim) {
             let digests = AddressDigests::new(network, &claim.address);
             let mut revocation = Revocation {
                 digests,
@@ -141,7 +137,7 @@ impl Session<'_> {
             let error;
             (list, error) = self.operation.submit_revocation(&revocation, &header).await?;
             self.adopt_revocations(list.clone())?;
-            if is_pending(claim, network, &list)
+            if list.is_revocation_pending(network, claim)
                 && !matches!(error, RevocationError::InsufficientWork { .. })
             {
                 return Err(RegisterError::RevocationRefused(error));

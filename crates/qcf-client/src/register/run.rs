@@ -25,7 +25,7 @@ use super::{
     attempt::round_claim_time,
     is_email_proof_available,
     notice::get_notice_terms,
-    revocation::{compute_price, is_pending, obtain_revocations, set_scope},
+    revocation::{compute_price, obtain_revocations, set_scope},
     session::{Challenges, HEDGE_WIDTH, Session},
     state::State,
     storage::{synchronize_attempt, wait_until_discarded},
@@ -109,7 +109,7 @@ async fn run_attempt(
     set_scope(&mut attempt.claim, network, &revocations, options.revoke_others);
     attempt.claim.scope.extended_period = header.get_extended_tables().first().copied();
     let mut attempt = prepare_attempt(profile, attempt, (&fresh, &revocations), options).await?;
-    if is_pending(&attempt.claim, network, &revocations) {
+    if revocations.is_revocation_pending(network, &attempt.claim) {
         if !options.revoke_others {
             return Err(RegisterError::UnconfirmedRevocation);
         }

@@ -203,3 +203,10 @@ async fn copy_of_a_certificate_or_of_a_notice_is_not_listed() {
     assert_eq!(owner.fetch_fresh().await.messages, []);
     assert_eq!((list_names(&owner).len(), count_alarms(&owner)), (1, 0));
 }
+
+/// journal/bugs/fixed/client/history-304.md
+#[test]
+fn profile_without_a_registration_does_not_have_all_devices() {
+    let user = User::new(&Simulation::new(4));
+    assert!(!user.get_profile().get_completeness().unwrap().has_all_devices());
+}

@@ -129,6 +129,12 @@ impl RevocationList {
             && claim.scope.generation.is_none_or(|it| it.time_s <= claim.time_s)
     }
 
+    /// Returns whether `claim` revokes, and no block of this list has taken it.
+    pub fn is_revocation_pending(&self, network: &Network, claim: &Claim) -> bool {
+        claim.scope.is_revoking
+            && self.get_generation(network, &claim.address) != claim.get_key_generation()
+    }
+
     /// Returns whether the device of `claim` is revoked. The list must be no older than its registration.
     pub fn is_revoked(&self, network: &Network, claim: &Claim) -> bool {
         let current = self.get_generation(network, &claim.address);

@@ -215,8 +215,14 @@ impl Registrar {
     ) -> StepResult {
         let state = self.0.clone();
         let sign_token = move || {
-            if let Some(delegation) = &delegation {
-                delegation.verify(&context.network, &context.revocations, &claim)?;
+            let Context { network, revocations, .. } = &context;
+            match &delegation {
+                Some(delegation) => delegation.verify(network, revocations, &claim)?,
+                // An intake has the email too, and could revoke before the owner does.
+                None if revocations.is_revocation_pending(network, &claim) => {
+                    return Err(Refusal::InvalidDelegation.into());
+                }
+                None => {}
             }
             let proof_claim = get_proof_claim(&claim, delegation.as_deref());
             let token = context.sign_token(&claim);

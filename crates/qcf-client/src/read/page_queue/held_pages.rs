@@ -148,7 +148,7 @@ mod tests {
                 .unwrap();
             profile.get_completeness().unwrap().list_missed_periods()
         };
-        assert_eq!(store_list(&[get_ada()]), []);
+        assert!(store_list(&[get_ada()]).is_empty());
         let (log, records) = (simulation.get_log(&get_ada()), vec![Record([0; RECORD_SIZE])]);
         let page = QueuedPage { mailbox: Mailbox::Own, log, start: 0, records };
         let allowance = profile.get_snapshot().unwrap().get_queue_allowance(0, false);
