@@ -60,9 +60,10 @@ impl Network {
         let first_table = self.list_slot_tables().find(|table| table.has_server_mixing);
         let first_terms = first_table.and_then(|table| table.terms.last());
         let factor = 1 + u64::from(first_terms.is_some_and(|terms| number < terms.first_slot));
-        let cover_count = Some(factor * compute_cover_count(&terms.settings, mailbox_count))
-            .filter(|count| *count <= MAX_COVER_COUNT.into())
-            .unwrap_or((MAX_BATCH_ROW_COUNT / 2).into());
+        let single_count = compute_cover_count(&terms.settings, mailbox_count);
+        // Stored blocks limit a doubled cover to half of a batch.
+        let cover_count = (factor * single_count)
+            .min(single_count.clamp((MAX_BATCH_ROW_COUNT / 2).into(), MAX_COVER_COUNT.into()));
         Ok(MixingSlot {
             number,
             start_ms,
