@@ -57,3 +57,15 @@ A model compared each test of this list with its earlier version. *Seen failing*
 
 ## The simulations of 40 servers
 
+These are CPU times with the test profile, on an overloaded machine of 8 cores.
+
+| Test | Result |
+|---|---|
+| `a_batch_finishes_without_thirteen_of_forty_servers_from_any_stage_on` | 30 of its 64 seeds ran, which cover all 16 stages, and each passed in 42 to 83 s. So all take about 64 minutes. It already runs 6 seeds at once, so it stays one test |
+| `thirteen_of_forty_are_replaced_beside_thirteen_liars` | No result: it was stopped after 19 minutes, on one thread and with 1.5 GB |
+
+## Fuzzing the executor
+
+The target `executor` alters 17 kinds of transaction and change. Its run in the tests takes 15 s of CPU time. It finds [core-201](../bugs/fixed/server/core-201.md)
+without its fix, and a panic without the check of a reshare's member count. A longer run found [scope-1](../bugs/fixed/server/scope-1.md), and 200,000 random inputs
+then found nothing. It has not run under libFuzzer.
