@@ -233,14 +233,19 @@ impl KeyDirectory {
 
     /// Returns the key files that fail their checksums.
     pub fn list_damaged_files(&self) -> Result<Vec<PathBuf>, Error> {
-        let attempts = self.list_attempts(|_| true)?;
-        let attempt_files = attempts.iter().flat_map(|(_, attempt)| attempt.list_files());
-        let files = [IDENTITY_FILE, RESTORE_FILE].map(|name| self.get_file(name));
         let mut paths = Vec::new();
-        for file in files.into_iter().chain(attempt_files).chain(self.list_share_files()?) {
+        for file in self.list_required_files()?.into_iter().chain(self.list_share_files()?) {
             paths.extend(file.is_damaged()?.then(|| file.get_path().to_owned()));
         }
         Ok(paths)
+    }
+
+    /// Returns the key files without the shares of the mixing keys, which the other servers can replace.
+    fn list_required_files(&self) -> Result<Vec<DurableFile>, Error> {
+        let attempts = self.list_attempts(|_| true)?;
+        let attempt_files = attempts.iter().flat_map(|(_, attempt)| attempt.list_files());
+        let files = [IDENTITY_FILE, RESTORE_FILE].map(|name| self.get_file(name));
+        Ok(files.into_iter().chain(attempt_files).collect())
     }
 
     /// Rewrites each key file that has one flipped bit, and logs those with more damage.
@@ -251,13 +256,21 @@ impl KeyDirectory {
                 tracing::error!(%error, "cannot store both copies of the terms of a reshare");
             }
         }
-        for path in self.list_damaged_files()? {
-            match DurableFile::new(&path).repair()? {
-                true => tracing::warn!(path = %path.display(), "corrected a bit of a key file"),
-                false => tracing::error!(path = %path.display(), "a key file is damaged"),
+        let repair_file = |file: &DurableFile| {
+            let path = file.get_path().display();
+            match file.is_damaged()? {
+                true if file.repair()? => tracing::warn!(%path, "corrected a bit of a key file"),
+                true => tracing::error!(%path, "a key file is damaged"),
+                false => {}
             }
+            Ok(())
+        };
+        let log_error =
+            |error: Error| tracing::error!(%error, "cannot check the shares of a mixing key");
+        for file in self.list_share_files().map_err(log_error).unwrap_or_default() {
+            repair_file(&file).unwrap_or_else(log_error);
         }
-        Ok(())
+        self.list_required_files()?.iter().try_for_each(repair_file)
     }
 
     /// Returns the reshare that would end the epoch of `config`, unless the operator has abandoned it.

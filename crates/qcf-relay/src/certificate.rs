@@ -5,13 +5,12 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, anyhow, ensure};
-use parking_lot::Mutex;
 use qcf_channel::{Website, verify_certificate_chain};
 use qcf_io::{
     blocking::run_blocking,
@@ -32,9 +31,10 @@ type Texts = Result<[Zeroizing<String>; 2], String>;
 pub struct CertificateFiles {
     paths: [PathBuf; 2],
     website: Arc<Website>,
-    /// The one in use.
-    chain: Mutex<Vec<CertificateDer<'static>>>,
-    /// The Unix time after which `chain` has expired.
+    /// Whether a chain that was in use has verified. Until then, the clients may have an authority that this
+    /// process lacks.
+    knows_authority: AtomicBool,
+    /// The Unix time after which the chain in use has expired.
     expiry_time_s: AtomicU64,
     reload_failure_count: AtomicU64,
     initial_texts: Texts,
@@ -52,9 +52,15 @@ impl CertificateFiles {
     pub fn load(paths: [PathBuf; 2], website: Arc<Website>) -> anyhow::Result<Arc<Self>> {
         let initial_texts = read_texts(&paths);
         let [expiry_time_s, reload_failure_count] = Default::default();
-        let chain = Mutex::default();
-        let files =
-            Self { paths, website, chain, expiry_time_s, reload_failure_count, initial_texts };
+        let knows_authority = AtomicBool::new(false);
+        let files = Self {
+            paths,
+            website,
+            knows_authority,
+            expiry_time_s,
+            reload_failure_count,
+            initial_texts,
+        };
         files.apply_texts(&files.initial_texts)?;
         Ok(Arc::new(files))
     }
@@ -99,11 +105,11 @@ impl CertificateFiles {
         let chain = parse_chain(chain_text).with_context(|| {
             format!("certificate_file {chain_path} is no PEM certificate chain")
         })?;
-        let (mut current_chain, now) = (self.chain.lock(), get_unix_time());
-        // If neither is accepted, the clients may have an authority that this process lacks.
-        if verify_certificate_chain(&current_chain, now).is_ok() {
-            verify_certificate_chain(&chain, now)
-                .with_context(|| format!("clients would refuse the chain in {chain_path}"))?;
+        let now = get_unix_time();
+        let verified = verify_certificate_chain(&chain, now);
+        let is_verified = verified.is_ok();
+        if self.knows_authority.load(Relaxed) {
+            verified.with_context(|| format!("clients would refuse the chain in {chain_path}"))?;
         }
         // The parser's error may quote the key.
         let private_key = (PrivateKeyDer::from_pem_slice(key_text.as_bytes()).ok())
@@ -112,7 +118,7 @@ impl CertificateFiles {
             format!("the key in {key_path} does not suit the first certificate in {chain_path}")
         })?;
         self.expiry_time_s.store(find_expiry_time(&chain, now).as_secs(), Relaxed);
-        *current_chain = chain;
+        self.knows_authority.store(is_verified, Relaxed);
         if self.get_status().expires_in_s < 0 {
             tracing::warn!("the certificate has expired, so clients refuse the relay's URL");
         }

@@ -55,6 +55,21 @@ fn shares_of_a_mixing_key_are_checked_and_repaired() {
     assert_error(keys.check_erasable(), "the server cannot erase");
 }
 
+/// journal/bugs/fixed/operations/reserver-401.md
+#[test]
+fn unreadable_shares_of_a_mixing_key_fail_the_check_and_not_the_start() {
+    for path in ["mixing", "mixing/7"] {
+        let directory = tempfile::tempdir().unwrap();
+        let (keys, path) =
+            (KeyDirectory::create(directory.path()).unwrap(), directory.path().join(path));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        // Root cannot open a link to itself either.
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(keys.list_damaged_files().is_err());
+        keys.repair_files().unwrap();
+    }
+}
+
 #[test]
 fn unreadable_share_is_refused_by_its_cause_and_stays_until_a_later_roster() {
     let (server, roster, path) = found_server();

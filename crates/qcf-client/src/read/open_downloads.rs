@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qcf_protocol::{Digest, LogId};
 
 use super::commit::{Summary, Update};
-use crate::Mailbox;
+use crate::{Freshness, Mailbox};
 
 #[derive(Default)]
 pub(super) struct OpenDownloads {
@@ -19,6 +19,8 @@ pub(super) struct OpenDownloads {
     has_any_ended: bool,
     /// The agreed time of the first summary that had each of [`Summary::unproven_ids`].
     unproven_times_ms: BTreeMap<Digest, Option<u64>>,
+    /// The time of the last fresh head of each mailbox. Its checked time can stand still behind that.
+    head_times_ms: BTreeMap<Mailbox, u64>,
 }
 
 impl OpenDownloads {
@@ -28,7 +30,9 @@ impl OpenDownloads {
             Update::Page(page, _) => {
                 self.starts.entry(page.log).or_insert((page.mailbox, page.start));
             }
-            Update::End(scope, _) => {
+            Update::End(scope, end) => {
+                let fresh_end = end.iter().filter(|it| it.freshness == Freshness::Fresh);
+                self.head_times_ms.extend(fresh_end.map(|it| (scope.mailbox, it.get_time_ms())));
                 self.starts.retain(|_, (mailbox, _)| *mailbox != scope.mailbox);
                 self.has_any_ended = true;
             }
@@ -45,8 +49,9 @@ impl OpenDownloads {
         self.unproven_times_ms = unproven_ids.iter().map(|id| (*id, get_time_ms(id))).collect();
         let own_statuses =
             completeness.mailboxes.iter().filter(|it| it.mailbox.to_canonical() == Mailbox::Own);
-        let tried_time_ms = (own_statuses.map(|it| it.checked_time_ms).min().flatten())
-            .filter(|_| completeness.untried_record_count == 0);
+        let head_times_ms = own_statuses.map(|it| self.head_times_ms.get(&it.mailbox).copied());
+        let tried_time_ms =
+            head_times_ms.min().flatten().filter(|_| completeness.untried_record_count == 0);
         let mut waiting_logs = BTreeSet::new();
         messages.retain(|message| {
             let start = self.starts.get(&message.log);

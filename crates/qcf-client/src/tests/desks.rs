@@ -312,23 +312,27 @@ async fn a_listener_gets_a_follow_up_as_one_whichever_mailbox_arrives_first() {
     }
 }
 
-/// journal/bugs/fixed/client/desk-107.md
+/// journal/bugs/fixed/client/desk-107.md, journal/bugs/fixed/client/reclient-401.md
 #[tokio::test(start_paused = true)]
 async fn a_watch_lists_a_follow_up_whose_request_is_in_neither_mailbox_as_a_new_request() {
-    let (simulation, id) = create_thread_across_listing(0).await;
-    let device = register_device(&simulation);
-    device.fetch(&FetchOptions::default().with_mailbox(Mailbox::Own)).await.unwrap();
-    device.get_profile().delete(&id).unwrap();
-    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-    let watch = device.watch(Duration::from_secs(60), |event| {
-        let WatchEvent::Messages(messages) = event else { return };
-        messages.into_iter().for_each(|it| sender.send((it.note, it.is_follow_up)).unwrap());
-    });
-    let message = tokio::select! {
-        Err(error) = watch => panic!("{error}"),
-        message = tokio::time::timeout(Duration::from_secs(3600), receiver.recv()) => message,
-    };
-    assert_eq!(message, Ok(Some(("an insider".to_owned(), false))));
+    // At the second time the period has ended, and has not closed.
+    for elapsed_ms in [PERIOD_MS + 2 * DAY_MS, 2 * PERIOD_MS + 60_000] {
+        let (simulation, id) = create_thread_across_listing(0).await;
+        let device = register_device(&simulation);
+        device.fetch(&FetchOptions::default().with_mailbox(Mailbox::Own)).await.unwrap();
+        device.get_profile().delete(&id).unwrap();
+        set_time(&simulation, elapsed_ms);
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let watch = device.watch(Duration::from_secs(60), |event| {
+            let WatchEvent::Messages(messages) = event else { return };
+            messages.into_iter().for_each(|it| sender.send((it.note, it.is_follow_up)).unwrap());
+        });
+        let message = tokio::select! {
+            Err(error) = watch => panic!("{error}"),
+            message = tokio::time::timeout(Duration::from_secs(1800), receiver.recv()) => message,
+        };
+        assert_eq!(message, Ok(Some(("an insider".to_owned(), false))), "{elapsed_ms}");
+    }
 }
 
 /// journal/bugs/fixed/client/desk-107.md

@@ -45,9 +45,13 @@ impl Authority {
     }
 
     pub fn issue_certificate(&self, name: &str, expiry_year: i32) -> Certificate {
+        self.issue_until(name, date_time_ymd(expiry_year, 1, 1).into())
+    }
+
+    pub fn issue_until(&self, name: &str, expiry: std::time::SystemTime) -> Certificate {
         let (mut parameters, key) =
             (CertificateParams::new([name.into()]).unwrap(), KeyPair::generate().unwrap());
-        parameters.not_after = date_time_ymd(expiry_year, 1, 1);
+        parameters.not_after = expiry.into();
         let leaf = parameters.signed_by(&key, &self.intermediate).unwrap();
         Certificate { chain: leaf.pem() + &self.intermediate.pem(), key: key.serialize_pem() }
     }

@@ -1,6 +1,10 @@
 //! A relay that ends the TLS itself: its certificates, and what others see of it.
 
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use qcf_net::transport::{Pooling, Transport};
 use serde_json::Value;
@@ -209,6 +213,21 @@ async fn renewal_that_clients_would_refuse_leaves_the_previous_certificate() {
         is_replaced().await
     };
     assert_eq!(futures::future::join_all(cases.map(run_case)).await, [false; 5]);
+}
+
+/// journal/bugs/fixed/transport/reclient-402.md
+#[tokio::test]
+async fn renewal_that_clients_would_refuse_does_not_replace_an_expired_certificate() {
+    let expiry = SystemTime::now() + Duration::from_secs(20);
+    let (cluster, admin) = start_with_admin(&AUTHORITY.issue_until("localhost", expiry)).await;
+    let has_expired = async || get_certificate_value(&admin, "expires_in_s").await < 0;
+    wait_until("the certificate has expired", has_expired).await;
+    Authority::new().issue_certificate("localhost", 3000).write_files(&cluster.relay_configs[0]);
+    wait_until("the relay has read the files", async || {
+        !has_expired().await || get_certificate_value(&admin, "reload_failures_total").await > 0
+    })
+    .await;
+    assert!(has_expired().await);
 }
 
 /// journal/bugs/fixed/transport/https-107.md

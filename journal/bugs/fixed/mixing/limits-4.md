@@ -9,3 +9,5 @@
 **Cost.** The largest batch has room for 8 fewer envelopes.
 
 **Test.** `largest_layout_has_the_default_cover_for_each_mailbox`.
+
+**Limit.** The new bound is not gated on the header's version. By a model's reading, a stored block of 0dcaf61f would execute differently if it opened a batch with 15 mailbox bits under terms that were set for fewer. That takes an upgrade within the few slots after such a layout has begun.

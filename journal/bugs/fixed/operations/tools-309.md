@@ -6,4 +6,6 @@
 
 **Fix.** The packages have a symbolic link at each earlier path, from `packaging/moved-documents`. The old `prerm` cannot be changed, and a conflict would run it.
 
+**Limit.** The packages of 0.2 and 0.3 also have the files of the mix, so they must first be upgraded under their own name, as the manual says.
+
 **Test.** `packaging/test-deb-upgrade`, whose old package now has documents, was seen failing without the links.

@@ -28,10 +28,12 @@ fn a_batch_finishes_without_f_servers_from_any_stage_on() {
     run_listed_seeds(list_seeds(0..20), |seed| run_seed(seed, 7));
 }
 
-/// It has 16 stages.
+/// It has 16 stages, and a seed takes a minute. These seeds give each stage one fault, and
+/// `QCF_SIMULATION_SEEDS=0..64` gives it all four.
 #[test]
 fn a_batch_finishes_without_thirteen_of_forty_servers_from_any_stage_on() {
-    run_listed_seeds(list_seeds(0..64), |seed| run_seed(seed, 40));
+    let seeds = (0..16).map(|stage| 4 * stage + stage % 4);
+    run_listed_seeds(list_seeds(seeds), |seed| run_seed(seed, 40));
 }
 
 fn run_seed(seed: u64, server_count: usize) {
