@@ -52,3 +52,10 @@ A model-run test of the command line, the page and the bindings saw these. None 
 | A relay that delays the shared download of revocations may link a watch's mailboxes | By reading |
 | `release_held_pages` moves up to 1 GiB in one transaction, and each new list of revocations scans all requests in one | By reading. Either may exceed a time budget |
 | A sync that lacks 19 kB of revocations used 105 kB more at 32 kbit/s | Seen once |
+| Queueing a note in a copied profile replaces its random mailbox before the first sync, and an idle copy's is replaced after it | Seen once. By reading, their sizes can differ in a period's last hour |
+| A refused direct send in a copied profile replaces the warning that the original may have sent the note | By reading |
+| A full command channel or a damaged page fails only a note, and not padding | By reading. [speed-301](bugs/fixed/server/speed-301.md) was such a case |
+| A liar may send different lag reports to different peers, so that honest authors get penalties | By reading. No mode of the lab does that |
+| 6 to 28% of the uploads of syncs were unconfirmed, some without a fault | Seen at a load of 20 to 110 on 8 cores, and not repeated on a quiet host |
+| A proxy that answers 407 for one relay fails that fetch, and then keeps a running process from every relay for 30 s | The first was seen |
+| A profile of the unreleased commit 16bdc803 reads as damaged if it has a queued follow-up from before a deletion, or a note that a direct send has superseded | Seen. Both rows were new in that profile version, and have changed without a migration |

@@ -61,8 +61,8 @@ These are CPU times with the test profile, on an overloaded machine of 8 cores.
 
 | Test | Result |
 |---|---|
-| `a_batch_finishes_without_thirteen_of_forty_servers_from_any_stage_on` | 30 of its 64 seeds ran, which cover all 16 stages, and each passed in 42 to 83 s. So all take about 64 minutes. It already runs 6 seeds at once, so it stays one test |
-| `thirteen_of_forty_are_replaced_beside_thirteen_liars` | No result: it was stopped after 19 minutes, on one thread and with 1.5 GB |
+| `a_batch_finishes_without_thirteen_of_forty_servers_from_any_stage_on` | 30 of its 64 seeds ran, which cover all 16 stages, and each passed in 42 to 83 s. So all take about 64 minutes. By default it now runs 16 of them, which give each stage one of the four faults |
+| `thirteen_of_forty_are_replaced_beside_thirteen_liars` | It passed in 21 minutes, on one thread and with 1.5 GB. Each member verifies the dealings by itself |
 
 ## Fuzzing the executor
 

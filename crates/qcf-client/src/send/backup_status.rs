@@ -34,7 +34,8 @@ pub enum BackupStatus {
 pub struct UnfinishedSends {
     /// The drafts that a call of any process is sending or that are queued, and that have no outbox entry yet.
     pub sending_draft_ids: Vec<Digest>,
-    /// The drafts whose send was refused or interrupted, or that a sync has rejected. Nothing of them arrives.
+    /// The drafts whose send was refused or interrupted, or that a sync has rejected. This profile does not send
+    /// them by itself. The original of a copied profile may have.
     pub failed_draft_ids: Vec<Digest>,
     /// See [`Profile::list_unconfirmed_requests`].
     pub unconfirmed_entries: Vec<OutboxEntry>,

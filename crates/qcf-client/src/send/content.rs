@@ -1,5 +1,7 @@
 //! A draft that has passed its checks, and the records that it becomes.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qcf_protocol::{
     Address, Digest, Network, Submission,
@@ -134,11 +136,14 @@ impl Transaction<'_> {
     /// A resend has no row of its own before the next deletion.
     fn find_retained_follow_up(&self, draft: &Draft) -> StorageResult<Option<FollowUp>> {
         let Recipient::SenderOf { .. } = draft.recipient else { return Ok(None) };
-        let retained = match self.get::<RetainedFollowUp>(&draft.id)? {
-            None => self.find_original_draft_id(&draft.id)?.map_or(Ok(None), |id| self.get(&id))?,
-            retained => retained,
-        };
-        Ok(retained.filter(|it| it.recipient == draft.recipient).map(|it| it.follow_up))
+        let (mut next_id, mut visited_ids) = (Some(draft.id), BTreeSet::new());
+        while let Some(id) = next_id.filter(|id| visited_ids.insert(*id)) {
+            if let Some(retained) = self.get::<RetainedFollowUp>(&id)? {
+                return Ok((retained.recipient == draft.recipient).then_some(retained.follow_up));
+            }
+            next_id = self.find_original_draft_id(&id)?;
+        }
+        Ok(None)
     }
 
     fn check_recipient(&self, draft: &Draft) -> StorageResult<Result<Target, InputError>> {

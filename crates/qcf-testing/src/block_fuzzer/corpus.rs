@@ -32,7 +32,14 @@ pub struct Sample {
 
 impl Corpus {
     pub fn record() -> Self {
-        let samples = Setup::for_mixing(4).run(record_samples);
+        // Whether the liar's dealings reach a block before the others is chance.
+        let mut runs =
+            (0..32).map(|seed| Setup { seed, ..Setup::for_mixing(4) }.run(record_samples));
+        let has_faults = |samples: &Vec<Sample>| {
+            let has_kind = |kind| samples.iter().any(|it| get_kind(&it.transaction) == kind);
+            has_kind("dkg complaint") && has_kind("reshare rejection")
+        };
+        let samples = runs.find(has_faults).expect("no run has a complaint and a rejection");
         let mut corpus = Self { samples, kinds: BTreeMap::new() };
         let mut kinds = BTreeMap::<_, Vec<_>>::new();
         for index in 0..corpus.samples.len() {

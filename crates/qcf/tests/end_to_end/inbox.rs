@@ -3,6 +3,8 @@
 use std::io::Write;
 
 use qcf_client::{Draft, Recipient};
+use qcf_protocol::{note::EncodedNote, thread::MAX_TAGGED_NOTE_SIZE};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 
 use crate::{
@@ -13,6 +15,31 @@ use crate::{
 };
 
 const REPORTER: &str = "ada@news.example";
+
+/// Returns a follow-up of one record that leaves no room for the tag of its reply.
+fn create_incompressible_note() -> String {
+    let letters = [
+        '\u{100}'..='\u{17e}',
+        '\u{410}'..='\u{44f}',
+        '\u{1e00}'..='\u{1eff}',
+        '\u{4e00}'..='\u{9fa5}',
+        '\u{ac00}'..='\u{d7a3}',
+        '\u{20000}'..='\u{2a6d6}',
+    ];
+    let create_note = |seed| {
+        let (mut rng, mut note) = (StdRng::seed_from_u64(seed), String::new());
+        while note.len() <= MAX_TAGGED_NOTE_SIZE {
+            let range = match rng.random_bool(0.6) {
+                true => '!'..='~',
+                false => letters.choose(&mut rng).unwrap().clone(),
+            };
+            note.push(rng.random_range(range));
+        }
+        note
+    };
+    let is_incompressible = |it: &String| EncodedNote::new(it, MAX_TAGGED_NOTE_SIZE, 1).is_err();
+    (0..1000).map(create_note).find(is_incompressible).unwrap()
+}
 
 /// Returns the terminal's output.
 #[track_caller]
@@ -134,7 +161,7 @@ fn follow_up_says_which_device_has_sent_the_reply_that_it_answers() {
         client.get_profile().measure_draft(&draft).unwrap().record_count == Some(1)
     };
     let full_note = (400..).map(create_text).take_while(fits_one_record).last().unwrap();
-    let notes = ["Yes".to_owned(), "y".repeat(240), full_note];
+    let notes = ["Yes".to_owned(), "y".repeat(240), full_note, create_incompressible_note()];
     let ids = notes.each_ref().map(|note| send_reply(&source, &laptop_reply_id, note));
 
     for (device, answer, reply_id) in
@@ -148,7 +175,10 @@ fn follow_up_says_which_device_has_sent_the_reply_that_it_answers() {
                 .map(|it| (get_text(it, "answered_reply"), it["answered_reply_id"].clone())),
         );
         let stated = (answer.to_owned(), reply_id);
-        assert_eq!(actual, [stated.clone(), stated, ("unstated".to_owned(), Value::Null)]);
+        assert_eq!(
+            actual,
+            [stated.clone(), stated.clone(), stated, ("unstated".to_owned(), Value::Null)]
+        );
     }
     const OTHER_TEXT: &str = "It answers none of the replies on this device";
     assert!(phone.build_command(&["thread", &ids[0]]).run_text().stdout.contains(OTHER_TEXT));

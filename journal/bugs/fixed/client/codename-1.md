@@ -8,3 +8,5 @@
 `back_up_requests` of the bindings returns these ids too.
 
 **Test.** `failed_draft_and_refused_entry_are_unfinished_until_their_note_is_sent`, `profiles_keep_their_threads_marks_devices_and_codename`.
+
+**What the fix broke.** Its text said that such a note "will not arrive", which is false for one that the original of a restored profile has sent (requeue-402, from a model-run test). It now says only that this profile has not sent it. No test checks that wording.

@@ -8,3 +8,5 @@
 token and the reply's tag of 4 bytes, which the follow-up's own request and record have too. The reply's session key is no longer kept.
 
 **Test.** `lost_follow_up_can_be_sent_again_after_its_reply_is_deleted`.
+
+**What the fix missed.** A model-run attempt to break it (requeue-403) lost the resend too, which could then not be sent a third time: the lookup went back one send only. It now follows the whole chain, and the test loses three sends.

@@ -47,6 +47,8 @@ struct ModelNote {
     drafts: Vec<Draft>,
     expectation: Expectation,
     has_direct_send: bool,
+    /// Whether one of its direct sends was killed, or met a fault.
+    has_faulty_direct_send: bool,
 }
 
 struct Model {
@@ -124,6 +126,7 @@ impl Model {
             drafts: vec![draft],
             expectation: Expectation::Delivered,
             has_direct_send: false,
+            has_faulty_direct_send: false,
         });
     }
 
@@ -192,7 +195,14 @@ impl Model {
                 for note in self.notes.iter().filter(|it| texts.contains(&it.drafts[0].note)) {
                     let copy = Draft { id: Draft::generate_id(), ..note.drafts[0].clone() };
                     let options = SendOptions::default().with_several_records();
-                    source.queue_draft(&copy, &options).unwrap_err();
+                    let result = source.queue_draft(&copy, &options);
+                    assert!(
+                        matches!(
+                            result,
+                            Err(Error::Input(InputError::NoteBeingSent | InputError::UnknownId))
+                        ),
+                        "{result:?}"
+                    );
                 }
             }
             _ => {
@@ -251,7 +261,10 @@ impl Model {
         // Otherwise the send is killed before it has a record.
         if self.rng.random_bool(0.8) {
             let behavior = *behaviors.choose(&mut self.rng).unwrap();
+            note.has_faulty_direct_send |= behavior != MixingBehavior::Honest;
             let _ = send_directly(&self.simulation, source, &copy, behavior).await;
+        } else {
+            note.has_faulty_direct_send = true;
         }
     }
 
@@ -344,7 +357,7 @@ impl Model {
         assert_eq!(upload.queued_count, 0, "{upload:?}");
         let lost_texts =
             list_entry_texts(source.get_profile(), |id, _| upload.possibly_lost_ids.contains(id));
-        let direct_drafts = self.notes.iter().filter(|it| it.has_direct_send);
+        let direct_drafts = self.notes.iter().filter(|it| it.has_faulty_direct_send);
         let direct_drafts = Vec::from_iter(direct_drafts.flat_map(|note| &note.drafts));
         let has_direct_send = |text: &String| direct_drafts.iter().any(|it| it.note == *text);
         assert!(self.has_abandoned_key || lost_texts.iter().all(has_direct_send), "{upload:?}");

@@ -152,7 +152,7 @@ async fn sync_reports_an_upload_whose_manifests_are_deleted() {
 /// journal/bugs/fixed/client/resend-301.md
 #[tokio::test(start_paused = true)]
 async fn lost_follow_up_can_be_sent_again_after_its_reply_is_deleted() {
-    for is_deleted_early in [true, false] {
+    for (is_deleted_early, loss_count) in [(true, 1), (false, 1), (true, 3)] {
         let simulation = create_simulation();
         let (ada, source) = (User::register(&simulation, &get_ada()), User::new(&simulation));
         let profile = source.get_profile();
@@ -164,11 +164,16 @@ async fn lost_follow_up_can_be_sent_again_after_its_reply_is_deleted() {
         if is_deleted_early {
             profile.delete(&reply_id).unwrap();
         }
-        let lost_id = run_sync(&source).await.upload.unwrap().accepted_ids[0];
+        let mut lost_id = run_sync(&source).await.upload.unwrap().accepted_ids[0];
         profile.delete_existing_messages(&[reply_id]).unwrap();
-        simulation.abandon_key();
-        assert_eq!(sync_later(&simulation, &source).await.possibly_lost_ids, [lost_id]);
-        queue(&source, &profile.begin_resend(&lost_id).unwrap());
+        for index in 0..loss_count {
+            if index > 0 {
+                lost_id = sync_later(&simulation, &source).await.accepted_ids[0];
+            }
+            simulation.abandon_key();
+            assert_eq!(sync_later(&simulation, &source).await.possibly_lost_ids, [lost_id]);
+            queue(&source, &profile.begin_resend(&lost_id).unwrap());
+        }
         profile.delete(&lost_id).unwrap();
         empty_queue(&simulation, &source).await;
         let report = ada.fetch_fresh().await;

@@ -85,6 +85,32 @@ fn an_outage_of_a_day_loses_no_accepted_envelope() {
     });
 }
 
+/// journal/bugs/fixed/server/reserver-404.md
+#[test]
+fn servers_resume_after_their_disks_fill_between_a_late_batch_and_the_next_snapshot() {
+    Setup::for_mixing(4).run(async |cluster| {
+        // No other record has the expiry of this slot.
+        let terms = cluster.get_send_terms().await;
+        let send =
+            cluster.create_send(&terms, &[terms.get_open_slots(&cluster.network).start + 20]);
+        cluster.sends.push(send);
+        cluster.wait_for_acceptances(3000).await;
+        step_clocks(cluster, 3 * HOUR_MS);
+        cluster.restart_founders(PowerLoss::DropAll).await;
+        cluster.wait_for_deliveries(60_000).await;
+        cluster.run_for(100).await;
+        cluster.servers.iter().for_each(|it| it.disk.data.device.set_full(true));
+        let has_stopped = |it: &Cluster| it.servers[..4].iter().all(|it| !it.errors.is_empty());
+        cluster.wait_until("every server stops", 5000, has_stopped).await;
+        for server in &cluster.servers[..4] {
+            let entries = std::fs::read_dir(server.disk.data.path().join("mailboxes")).unwrap();
+            let mut names = entries.map(|it| it.unwrap().file_name().into_string().unwrap());
+            assert!(names.any(|name| name.starts_with("expired-before-")));
+        }
+        cluster.check_convergence().await;
+    });
+}
+
 #[test]
 fn a_key_is_generated_without_f_servers_and_after_a_power_loss_at_every_step() {
     for stop_ms in [100, 400, 700, 1000] {

@@ -104,8 +104,8 @@ pub fn run_codename(arguments: CodenameArguments) -> CommandResult {
     let failed_count = unfinished.failed_draft_ids.len();
     if failed_count > 0 {
         text += &format!(
-            "\nThe send of {failed_count} of your notes has failed, so they will not arrive, and no codename \
-            restores them. `qcf outbox` shows them. Send or delete them before you wipe the profile."
+            "\nThis profile has not sent {failed_count} of your notes, and will not by itself. \
+            `qcf outbox` says why. Send or delete them before you wipe the profile."
         );
     }
     let is_ready = missing_ids.is_empty() && unconfirmed_ids.is_empty() && failed_count == 0;

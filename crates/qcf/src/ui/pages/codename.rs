@@ -74,7 +74,7 @@ pub async fn show_codename(app: AppState) -> PageResult {
             @if (queued_count > 0 || !unfinished.sending_draft_ids.is_empty()) && !is_running {
                 (render_badge(Tone::Caution, "Queued")) " A queued note waits for a sync, and the codename restores it only after that. Do not wipe the profile yet: see " a href="sent" { "Sent" } "."
             } @else if missing_count == 0 && unconfirmed.is_empty() && !is_waiting && !unfinished.failed_draft_ids.is_empty() {
-                (render_badge(Tone::Caution, "Not sent")) " The send of " (unfinished.failed_draft_ids.len()) " of your notes has failed. Send or delete them before you wipe the profile: see " a href="sent" { "Sent" } "."
+                (render_badge(Tone::Caution, "Not sent")) " This profile has not sent " (unfinished.failed_draft_ids.len()) " of your notes, and will not by itself. Send or delete them before you wipe the profile: see " a href="sent" { "Sent" } "."
             } @else if missing_count == 0 && unconfirmed.is_empty() && !is_waiting {
                 (render_badge(Tone::Good, "Ready")) " It restores your anonymous requests. Write it down on paper."
             } @else if missing_count == 0 && !unconfirmed.is_empty() && !has_sending_draft {

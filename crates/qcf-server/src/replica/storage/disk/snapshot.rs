@@ -70,8 +70,10 @@ pub fn recover_snapshot(
     let cutoff_ms = summary.get_expiry_cutoff_ms(network);
     let state = if let Some(DerivedState { peaks, index_checksum }) = derived
         && let Some(index) = index_log.take_index(header.height, header.time_ms, cutoff_ms, index_checksum)
-        // Release 0.2 dropped the records with a period's last expiry before its closing.
-        && (cutoff_ms == header.time_ms || index.has_expiry((cutoff_ms / 1000) as u32))
+        // Release 0.2, which wrote version 2, dropped the records with a period's last expiry before its closing.
+        && (metadata[0] > 2
+            || cutoff_ms == header.time_ms
+            || index.has_expiry((cutoff_ms / 1000) as u32))
     {
         recovered.unchecked_heads =
             summary.list_heads(network).map(|(log, head)| (log, *head)).collect();
